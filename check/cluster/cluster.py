@@ -23,7 +23,6 @@ from check.clients import native
 from check.clients.orders import Bell
 from check.cluster import gauges
 from check.cluster.followers import Followers
-from check.cluster.gauges import end_holders_of_closed_ranks
 from check.cluster.progress import Progress
 from check.cluster.roles import Adopted, Role
 from check.cluster.site import Site, sh
@@ -164,7 +163,6 @@ class Cluster:
             run.stop()
         self._stop_roles()
         self._forker.kill()
-        end_holders_of_closed_ranks()
 
     def _stop_roles(self) -> None:
         with self.down(self.roles):

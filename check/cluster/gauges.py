@@ -59,7 +59,7 @@ def saved_files(root: Path) -> set[Path]:
 
 
 def end_holders_of_closed_ranks() -> None:
-    """Each waits for a feeder that will not come now. That of a rank that was killed would be left behind."""
+    """Those of our namespace, for whom no feeder will come now. A killed rank's would be left behind."""
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error, OSError):
             files = f"/proc/{process.pid}/fd/"

@@ -238,8 +238,8 @@ def _open_ranges(ev: Evidence) -> None:
     excused = named | {rank for life, rank in ev.rank_of.items() if ev.node_of[life] in struck}
     vague = ({rank for rank, *_ in ranges} - excused) & {key[0] for key in ev.fates}
     ev.check(
-        "D8", not vague, f"their feeder never died, yet ranks {vague} may have had starts with no record"
+        "D8", not vague, f"no feeder died on their node, yet ranks {vague} may have had starts with no record"
     )
     ran_on = {ev.node_of[life] for life, rank in ev.rank_of.items() if rank in named}
     doubted = _doubted(ev.final) - ran_on - struck
-    ev.check("D8", not doubted, f"their feeder never died, yet {doubted} may have had starts with no record")
+    ev.check("D8", not doubted, f"no feeder died on {doubted}, yet they may have had starts with no record")

@@ -13,3 +13,7 @@
 **What is left.** The odds are estimates, so they are close and not exact. A first step has no plan, and a step that is lost whole has no sample to stand for it.
 
 **Test.** `test_kinds_keep_like_parts_with_their_targets_and_true_chances`, and the crowded mesh beside it.
+
+**A pace that recovers,** as a tester found. If the puts with a turn took under half of what was planned, all needs were forgotten, so the next step kept its first boxes at a chance of 1. Now the guesses shrink by as much as those puts did.
+The test, `test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so`, is of Python's planner alone. With under eight turns in a step there is too little to go by, and the plan is still forgotten.
+A first form of that test also slowed the pace fourfold. Three steps later, nothing from the last third of the boxes was kept. That was not traced.

@@ -17,3 +17,6 @@ With no busy thread that is about 2 ms. Beside two, first steps now take 320 to 
 **Test.** `test_puts_that_wait_for_the_interpreter_leave_time_for_the_late_ones_to_wait_too` in `tests/producer/test_late.py`.
 
 **A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.
+
+**One more try, as N79.** Such a step loses the interpreter only about 13 times, but for up to 157 ms each, as the busy threads hand it to each other. With a switch interval of 0.2 ms, eight steps took 95 to 478 ms beside two threads, against 127 to 547,
+but 391 to 1,374 beside six. That would change a setting of the simulation's and still give no bound, so it was left out.

@@ -11,7 +11,7 @@ import pytest
 
 from headrace import Ragged
 from headrace.core.config import Config
-from headrace.producer.budget import Stopwatch
+from headrace.producer.budget import Stopwatch, TimeBudget
 from headrace.producer.rank import Rank
 from headrace.ring import layout as ring
 from headrace.ring.declaration import declare
@@ -227,3 +227,17 @@ def test_a_pace_that_varies_does_not_cost_the_last_boxes():
         put_s = random.choice([1.5e-3, 1.5e-3, 3.5e-3])
         kept += [bool(rank.put(step, "a", {"x": BOX}, afterwards=work).kept and step > 3) for _ in kept]
     assert kept[-50:].sum() > 0.85 * kept[:50].sum()
+
+
+def test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so():
+    budget, random = TimeBudget(0.4), Random(0)
+    for step in range(10):
+        need_s, kept = 0.006 if step < 5 else 0.0015, {}
+        for box in range(600):
+            budget.note_whole(series := f"{box} mesh")
+            if has_time := budget.allowance_s(series) >= need_s:
+                kept[box] = budget.odds(series, None)
+            budget.spent_s += has_time * need_s
+            budget.note_need(series, has_time * need_s, 1.0 if has_time else None, 1 << 20)
+        assert step < 2 or (max(kept) > 400 and min(kept.values()) < 0.6)
+        budget = budget.next_step(random, 0.0, step + 1, set())

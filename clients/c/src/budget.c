@@ -36,18 +36,23 @@ static double margin_of(const Budget *budget, const Series *series) {
 static double least_s(const Budget *budget, double need_s) { return MIN(need_s, budget->most_by_place_s[0] / MARGIN); }
 
 static bool is_forgotten(const Budget *budget, const Series *series) {
-    return budget->forgets && series->charged_in == budget->number - 1;
+    return budget->discount == 1 && series->charged_in == budget->number - 1;
+}
+
+static double discounted_s(const Budget *budget, const Series *series) {
+    return series->need_s * (series->is_guessed && series->charged_in == budget->number - 1 ? 1 - budget->discount : 1);
 }
 
 /* What the kind needed last time, if it is due in this step and still to come. */
 static double owed_s(const Budget *budget, const Series *series) {
     bool is_due = series->due_in == budget->number && !is_forgotten(budget, series);
-    return is_due ? budget->part * series->need_s : 0;
+    return is_due ? budget->part * discounted_s(budget, series) : 0;
 }
 
-static bool guessed_wrong(const Budget *budget) {
-    if (budget->turns && budget->timed >= FEW_PUTS && 2 * budget->timed_s > budget->timed_owed_s) return false;
-    return budget->starved && budget->spent_s < budget->deadline_s / 2;
+static double discount_of_guesses(const Budget *budget) {
+    if (!budget->starved || budget->spent_s >= budget->deadline_s / 2) return 0;
+    if (!budget->turns || budget->timed < FEW_PUTS) return 1;
+    return 2 * budget->timed_s < budget->timed_owed_s ? 1 - budget->timed_s / budget->timed_owed_s : 0;
 }
 
 static void seat(Budget *budget, Series *series, int place) {
@@ -94,7 +99,7 @@ void hr_next_budget(Budget *next, const Budget *budget, Series *all, const Chain
                      .number = budget->number + 1,
                      .longest_s = MAX(budget->longest_s, budget->needed_s),
                      .part = 1,
-                     .forgets = guessed_wrong(budget)};
+                     .discount = discount_of_guesses(budget)};
     bool has_failed =
         budget->fits_targets && budget->puts > PLACES && budget->failed > MAX(FEW_PUTS, FAILED_PART * budget->timed);
     double trust = has_failed ? (1 - budget->distrust) * TRUST_KEPT : 1 - budget->distrust + TRUST_GAINED;
@@ -117,8 +122,11 @@ void hr_next_budget(Budget *next, const Budget *budget, Series *all, const Chain
 
 void hr_adopt_budget(Budget *budget, const Budget *next, Series *all) {
     *budget = *next;
-    for (; budget->forgets && all; all = all->next)
+    for (; budget->discount && all; all = all->next) {
         if (is_forgotten(budget, all)) all->due_in = 0;
+        else all->need_s = discounted_s(budget, all);
+    }
+    budget->discount = 0;
 }
 
 bool hr_has_time(Budget *budget, Series *series, Ticket ticket, int64_t step, bool is_target) {
@@ -184,6 +192,7 @@ void hr_charge(Budget *budget, Series *series, double spent_s, double done, int6
     series->due_in = series->need_s ? 2 * budget->number - series->charged_in : !budget->number;
     series->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
     series->charged_in = budget->number;
+    series->is_guessed = !done;
     budget->needed_s += series->need_s;
     budget->most_s = MAX(budget->most_s, series->need_s);
     if (!done) return;

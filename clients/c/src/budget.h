@@ -19,7 +19,7 @@ typedef struct {
     double needed_s, longest_s; /* by this step so far, and by any before it */
     double part;                /* of their needs that the kinds are owed */
     bool starved;               /* some kind got no time */
-    bool forgets;               /* the last step's needs */
+    double discount;            /* of the last step's guesses. With 1, all its needs are forgotten. */
     uint64_t turns;             /* if not 0, the kinds take turns, in an order that this seeds */
     int timed;                  /* the kinds that got some time, with their needs and sizes */
     double timed_s, timed_owed_s, timed_bytes;

@@ -32,7 +32,7 @@ typedef struct Series {
     uint64_t hash;
     double need_s; /* see budget.h */
     int64_t charged_in, due_in;
-    bool is_whole;
+    bool is_whole, is_guessed; /* the second: its last put got no time */
     Ticket ticket;        /* with which it was last put */
     int place;            /* in the order of the budget that is numbered `placed_in` */
     int64_t placed_in;

@@ -170,7 +170,8 @@ class TimeBudget:
     threads. Then the put that has begun, and those that copy nothing, will wait for it several times too.
 
     A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
-    guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
+    guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few. But if
+    enough had a turn to show how wrong the plan was, the guesses shrink alike: more would fit, not all.
     """
 
     def __init__(
@@ -182,7 +183,10 @@ class TimeBudget:
         self.spent_s = self.excused_s = 0.0  # our own time, and the rest of the block: see Stopwatch
         self._needs_s: dict[Series, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
-        self._starved, self._starved_s = 0, 0.0  # kinds that got no time, and what their puts took
+        self._starved, self._starved_s = (
+            set[Series](),
+            0.0,
+        )  # kinds that got no time, and what their puts took
         self._unexpected = 0
         self._timed, self._timed_s, self._timed_bytes = 0, 0.0, 0  # those that got some, and their needs
         self._timed_owed_s = 0.0
@@ -249,12 +253,14 @@ class TimeBudget:
         trust = self._trust * TRUST_KEPT if has_failed else self._trust + TRUST_GAINED
         following._trust = min(1.0, max(LEAST_TRUST, trust))
         past.due_s.pop(self._number, None)
-        if self._starved >= MEASURED_PUTS:
-            past.put_s = max(PUT_S / 2, self._starved_s / self._starved)
-        if not self._guessed_wrong():
+        if len(self._starved) >= MEASURED_PUTS:
+            past.put_s = max(PUT_S / 2, self._starved_s / len(self._starved))
+        if scale := self._scale_of_guesses():
             for series, need_s in self._needs_s.items():
                 if series in past.due_in:
-                    past.due_s[past.due_in[series]][series] = need_s
+                    past.due_s[past.due_in[series]][series] = need_s * (
+                        scale if series in self._starved else 1
+                    )
         due_s = past.due_s[number].items()  # some have since come early
         needs_s = {series: need_s for series, need_s in due_s if past.due_in[series] == number}
         past.longest_s = max(past.longest_s, sum(self._needs_s.values()))
@@ -274,11 +280,14 @@ class TimeBudget:
             following._order = Order(more_s, past.tickets, targets, following._trust * spare_s, step, random)
         return following
 
-    def _guessed_wrong(self) -> bool:
-        if self._order and self._timed >= FEW_PUTS and 2 * self._timed_s > self._timed_owed_s:
-            return False  # those with a turn bear the plan out, and a step with none favours its first puts
+    def _scale_of_guesses(self) -> float:
+        """0 forgets them, and a step with no plan favours its first puts."""
         unused_s = self.left_s - HELD_PUTS * self._small_put_s
-        return self._starved > 0 and unused_s > (self._deadline_s - self._starved_s) / 2
+        if not self._starved or unused_s <= (self._deadline_s - self._starved_s) / 2:
+            return 1.0
+        if not self._order or self._timed < FEW_PUTS:
+            return 0.0
+        return self._timed_s / self._timed_owed_s if 2 * self._timed_s < self._timed_owed_s else 1.0
 
     @property
     def is_short(self) -> bool:
@@ -335,7 +344,7 @@ class TimeBudget:
                 most_s = self._deadline_s / 2 / HELD_PUTS
                 self._small_put_s += (min(need_s, most_s) - self._small_put_s) / 2
         else:
-            self._starved += 1
+            self._starved.add(series)
             self._failed += had_turn and self._spare_s() < owed_s
             self._starved_s += spent_s * (done is None)
             tried_s = 0.0 if done is None else spent_s
