@@ -9,14 +9,20 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from headrace.client.training_order import order_training, read_orders, refuse_called_off
+from headrace.client.training_order import (
+    order_training,
+    orders_kept_if_refused,
+    read_orders,
+    refuse_called_off,
+)
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
 from headrace.launch.rundir import create_run
 from headrace.launch.supervisor import Supervisor
-from headrace.launch.trainers import LaunchedTrainers, begin_with_own_command
+from headrace.launch.team import team_command
+from headrace.launch.trainers import LaunchedTrainers, begin_with_own_command, command_to_join_with
 from tests.system.rig import until
 
 OLD, NEW = ["sleep", "300"], ["sh", "-c", "echo $WORD >> started; exec sleep 300"]
@@ -68,6 +74,23 @@ def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_
     assert Machine(machine.run, None, None).first.argv == NEW  # as after a requeue
     begin_with_own_command(machine.run, OLD)
     assert Machine(machine.run, None, None).first.argv == OLD
+
+
+def test_a_job_that_joins_never_goes_back_to_a_command_that_was_replaced(machine):
+    run, here = machine.run, os.getcwd()
+    begin_with_own_command(run, NEW, 10)
+    assert command_to_join_with(run, OLD, 5) == (OLD, None)
+    with order_training(run, 1, NEW, {}):
+        machine.pointer.retrains = 1
+    begin_with_own_command(run, team_command(4, NEW), 20)
+    assert command_to_join_with(run, team_command(2, OLD), 15) == (team_command(2, NEW), here)
+    assert command_to_join_with(run, ["own"], 20) == (["own"], None)
+    begin_with_own_command(run, ["newer"], 30)
+    with pytest.raises(HeadraceError), orders_kept_if_refused(run):
+        begin_with_own_command(run, ["typo"], 40)
+        raise HeadraceError("refused")
+    begin_with_own_command(run, [], 50)
+    assert command_to_join_with(run, OLD, 15) == (["newer"], here)
 
 
 def test_an_order_that_a_new_launch_has_deleted_has_failed(machine):

@@ -9,6 +9,7 @@ import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -19,6 +20,8 @@ from headrace.core.privacy import make_private
 from headrace.core.records import RetrainRequest
 from headrace.core.retraining import CALLED_OFF, requested
 from headrace.core.run import Run, is_held, locked
+
+T = TypeVar("T")
 
 ORDERS_DIRECTORY = "retraining"
 ORDER_VARIABLE = "HEADRACE_ORDER"  # the id of the order that a trainer was started for
@@ -32,6 +35,17 @@ class TrainingOrder(msgspec.Struct, frozen=True):
     cwd: str | None
     env: dict[str, str]
     is_withdrawn: bool = False
+
+
+class Relaunch(msgspec.Struct, frozen=True):
+    """The command of the latest launch, if a retrain had replaced that of an earlier one.
+
+    A job that only adds trainers, and was submitted before that launch, may still have the replaced one.
+    """
+
+    argv: tuple[str, ...]
+    cwd: str | None
+    submitted_at: float  # by the time of day
 
 
 class PlacedOrder:
@@ -114,13 +128,21 @@ def _withdraw(run: Run, kept: list[TrainingOrder], order: TrainingOrder) -> None
 
 def read_orders(run: Run) -> list[TrainingOrder]:
     """The latest, after the one that had landed when it was placed."""
+    return _read(_path(run), list[TrainingOrder]) or []
+
+
+def read_relaunch(run: Run) -> Relaunch | None:
+    return _read(_relaunch_path(run), Relaunch)
+
+
+def _read(path: Path, kind: type[T]) -> T | None:
     try:
-        return msgspec.json.decode(_path(run).read_bytes(), type=list[TrainingOrder])
+        return msgspec.json.decode(path.read_bytes(), type=kind)
     except FileNotFoundError:
-        return []
+        return None
     except (OSError, msgspec.MsgspecError) as error:
         raise HeadraceError(
-            f"Cannot read {_path(run)} ({error}): mend it, or delete it to go back to the launcher's command."
+            f"Cannot read {path} ({error}): mend it, or delete it to go back to the launcher's command."
         ) from None
 
 
@@ -145,21 +167,26 @@ def landed_order(orders: Sequence[TrainingOrder], retrains: int) -> TrainingOrde
     return next((order for order in reversed(orders) if order.number <= retrains), None)
 
 
-def forget_orders(run: Run) -> None:
+def forget_orders(run: Run, relaunch: Relaunch | None) -> None:
+    if relaunch:
+        try_to_write(_relaunch_path(run), relaunch)
     _path(run).unlink(missing_ok=True)
 
 
 @contextmanager
 def orders_kept_if_refused(run: Run) -> Iterator[None]:
     """A job that is refused must leave the latest command to one that waits in the queue."""
-    orders = []
+    orders, relaunch = [], None
     with suppress(HeadraceError):
         orders = read_orders(run)
+        relaunch = read_relaunch(run)
     try:
         yield
     except HeadraceError:
         if orders:
             try_to_write(_path(run), orders)
+        if relaunch:
+            try_to_write(_relaunch_path(run), relaunch)
         raise
 
 
@@ -169,6 +196,10 @@ def _sole_command(run: Run) -> AbstractContextManager[object]:
 
 def _called_off_path(run: Run, request: RetrainRequest) -> Path:
     return run.directory / ORDERS_DIRECTORY / f"{request.id}.called-off"
+
+
+def _relaunch_path(run: Run) -> Path:
+    return run.directory / ORDERS_DIRECTORY / "relaunch.json"
 
 
 def _path(run: Run) -> Path:

@@ -38,6 +38,11 @@ def team_size(command: Sequence[str]) -> int:
     return next((int(command[at]) for at in places if [*command[at - len(OPTIONS) : at]] == OPTIONS), 1)
 
 
+def one_trainers_command(command: Sequence[str]) -> tuple[str, ...]:
+    """What `team_command` was given."""
+    return tuple(command[len(OPTIONS) + 2 :] if [*command[1 : len(OPTIONS) + 1]] == OPTIONS else command)
+
+
 def run_team(size: int, command: list[str]) -> int:
     """The exit status of the first trainer to fail, or 0. A kill is taken for the cause of any error."""
     # A file with no name, which nothing can leave behind, and which only this user can open.

@@ -6,8 +6,10 @@ candidate exits first, they are all ended, and the trainers have not been touche
 """
 
 import logging
+import os
 import shlex
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -15,22 +17,25 @@ from dataclasses import replace
 from headrace.client.close_detector import latest_pointer
 from headrace.client.training_order import (
     PlacedOrder,
+    Relaunch,
     TrainingOrder,
     forget_orders,
     landed_order,
     read_orders,
+    read_relaunch,
 )
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
-from headrace.launch.team import team_command, team_size
+from headrace.launch.team import one_trainers_command, team_command, team_size
 
 log = logging.getLogger(__name__)
 
 
-def begin_with_own_command(run: Run, training: Sequence[str]) -> None:
+def begin_with_own_command(run: Run, training: Sequence[str], submitted_at: float = 0.0) -> None:
     """For a launch that the user has just made. A job that is requeued goes on with the latest order's."""
+    relaunch = None
     with suppress(HeadraceError):
         order, _ = _standing_orders(run)
         if (
@@ -41,7 +46,20 @@ def begin_with_own_command(run: Run, training: Sequence[str]) -> None:
         ):
             last, now = shlex.join(order.argv), shlex.join(training)
             log.warning("The run was last retrained with `%s`, and this launch runs `%s`.", last, now)
-    forget_orders(run)
+        if latest := order if order and order.argv else read_relaunch(run):
+            argv, cwd = (
+                (one_trainers_command(training), os.getcwd()) if training else (latest.argv, latest.cwd)
+            )
+            relaunch = Relaunch(argv or (), cwd, submitted_at or time.time())
+    forget_orders(run, relaunch)
+
+
+def command_to_join_with(run: Run, training: list[str], submitted_at: float) -> tuple[list[str], str | None]:
+    """For a job that only adds trainers: its own, or a later launch's and where that is run."""
+    if not (relaunch := read_relaunch(run)) or submitted_at >= relaunch.submitted_at:
+        return training, None
+    log.info("The run was retrained, and has been launched since with `%s`", shlex.join(relaunch.argv))
+    return team_command(team_size(training), [*relaunch.argv]), relaunch.cwd
 
 
 def _standing_orders(run: Run) -> tuple[TrainingOrder | None, TrainingOrder | None]:

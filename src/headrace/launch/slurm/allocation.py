@@ -5,10 +5,12 @@ import re
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from headrace.client.slurm_queue import is_any_queued
 from headrace.core.errors import HeadraceError
+from headrace.launch.slurm.chain import coming_simulation
 
 ANSWER_S = 120.0
 HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
@@ -77,6 +79,9 @@ class Allocation:
     def has_left_queue(self, job: str) -> bool:
         """Whether another job of this user's is neither running nor waiting. False if Slurm is silent."""
         return is_any_queued([job], os.getuid()) is False
+
+    def coming_simulation(self, run: Path, but: str) -> str:
+        return coming_simulation(partial(self._ask, timeout_s=HURRIED_ANSWER_S), self.id, run, but)
 
     def script(self) -> Path | None:
         """The file that was submitted, if there was one and it is still there."""

@@ -133,14 +133,14 @@ def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
     # Slurm may requeue a job that has never run, and that is a new one too.
     if is_new := not (allocation.requeues and allocation.id in jobs):
         forget_stop(run)
-        begin_with_own_command(run, options.training)
+        begin_with_own_command(run, options.training, submitted_at := allocation.submitted_at())
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
     if is_new:  # a run that the disks call running may be draining in etcd, and that close is not this job's
         jobs = dict([*launch.record.lasting.jobs.items(), (allocation.id, False)][-MOST_JOBS:])
         goes_on = phase_on_disk(run) is not None
-        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=allocation.submitted_at())
+        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at)
     return launch
 
 
@@ -201,7 +201,7 @@ class SlurmJob(JobShell, Launcher):
         )
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
-        self._other_job = OtherJob(self.run, allocation, launch.record.lasting.submitted_at)
+        self._other_job = OtherJob(self.run, allocation, launch.record.lasting.submitted_at, launch.phase)
         # An ensemble's own job that has finished can no longer make up for what this one's requeue has lost.
         members = self._other_job.finished_members() if options.only else 0
         self._lost_members = len(MemberQueue(self.run, members).left) if members else 0

@@ -7,6 +7,8 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.launch.launcher import live_status
@@ -16,6 +18,7 @@ from headrace.launch.slurm.node import NodeSpec
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.slurm.steps import TICK_S, Nodes, end_steps
 from headrace.launch.supervisor import SETTLED_S, STRIKES, Supervisor
+from headrace.launch.trainers import command_to_join_with
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +32,7 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
     allocation.check_all_can_read((run := Run.open(directory)).directory / "run.toml")
     nodes: Nodes | None = None
     joined_at = heard_at
+    submitted_at = 0.0 if allocation.requeues else allocation.submitted_at()  # Slurm forgets it at a requeue
     with closing(Supervisor()) as supervisor:
         while not nodes or nodes.code is None:
             time.sleep(TICK_S)
@@ -40,9 +44,9 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                     if nodes:  # the keepers have moved: their job crashed, and was requeued
                         end_steps([nodes])
                     placement = NodeRoles([], allocation.living_nodes(), [])
-                    spec = NodeSpec.of(
-                        run, placement, training, trainers_per_node, f".{allocation.id}", False
-                    )
+                    argv, cwd = command_to_join_with(run, training, submitted_at)
+                    spec = NodeSpec.of(run, placement, argv, trainers_per_node, f".{allocation.id}", False)
+                    spec = replace(spec, training_cwd=cwd)
                     log.info("Adding %d trainer(s)", len(placement.trainers) * trainers_per_node)
                     nodes, joined_at = Nodes(supervisor, allocation, run, spec), time.monotonic()
             elif time.monotonic() > heard_at + PATIENCE_S and not (nodes and nodes.spec.has_closed(run)):

@@ -89,6 +89,7 @@ class NodeSpec(msgspec.Struct, frozen=True):
     script_node: str
     may_requeue: bool
     job: str
+    training_cwd: str | None = None
 
     @staticmethod
     def of(
@@ -231,4 +232,5 @@ def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:
         children.append(make.role("stager", f"stager-{label}", label))
         for index in range(spec.trainers_per_node):
             children.append(make.trainer(f"trainer-{label}-{index}", spec.training, label, index))
+            children[-1].cwd = spec.training_cwd
     return children

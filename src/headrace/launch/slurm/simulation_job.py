@@ -18,6 +18,7 @@ from typing import Any
 from headrace.client.exits import is_stop_asked, last_launch
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled, is_held
 from headrace.launch.closing import UNLED_S
 from headrace.launch.launcher import live_status, unheard_ranks
@@ -203,15 +204,21 @@ class SimulationJob(JobShell):
 
 class OtherJob:
     """The simulation's job, for a job that only trains. One that had gone before that was submitted is none
-    of its business, so that both can be submitted again, and start in any order.
+    of its business, so that both can be submitted again, and start in any order. Nor is one that had gone
+    before that started, for as long as the next is in Slurm's queue.
     """
 
-    def __init__(self, run: Run, allocation: Allocation, submitted_at: float) -> None:
+    def __init__(
+        self, run: Run, allocation: Allocation, submitted_at: float, phase: Phase | None = None
+    ) -> None:
         self._run, self._allocation, self._submitted_at = run, allocation, submitted_at
         self._gone = ""  # a job that has left Slurm's queue
         self._ask_at = self._seen_at = time.monotonic()
         self._ending: SimulationExit | None = None
         self._members = 0
+        is_own = phase not in (None, Phase.RUNNING) or is_held(run.directory / SIMULATION_LOCK)
+        self._found = None if is_own else read_starts(run)  # until no other is known to be coming
+        self._awaited, self._ask_for_next_at = "", 0.0
 
     def ending(self) -> SimulationExit | None:
         """None while it runs, waits in the queue, or has yet to come."""
@@ -228,6 +235,10 @@ class OtherJob:
         is_earlier = (self._run.directory / STARTS_FILE).stat().st_mtime < self._submitted_at
         if is_earlier or not (starts := read_starts(self._run)).job:
             return None
+        if starts == self._found:
+            self._look_for_next(starts.job, now)
+            if self._found or read_starts(self._run) != starts:
+                return None
         if starts.failure is not None:
             self._members = starts.members
             return SimulationExit(None, starts.failure)
@@ -242,3 +253,13 @@ class OtherJob:
         if starts.job == self._gone and read_starts(self._run) == starts:  # it may have finished meanwhile
             return SimulationExit(None, f"job {starts.job} ended before its simulation did")
         return None
+
+    def _look_for_next(self, last: str, now: float) -> None:
+        if now < self._ask_for_next_at:
+            return
+        self._ask_for_next_at = now + min(max(now - self._seen_at, ASK_SLURM_EVERY_S), RAREST_ASKING_S)
+        if not (coming := self._allocation.coming_simulation(self._run.directory, last)):
+            self._found = None
+        elif coming != self._awaited:
+            self._awaited = coming
+            log.info("Job %s is in the queue to simulate next, so the run stays open for it", coming)
