@@ -66,6 +66,19 @@ def test_an_evaluation_claims_only_the_steps_whose_shape_it_has(run, later_bytes
     assert seen == set(range(20))
 
 
+@pytest.mark.parametrize(
+    ("per_member", "lost", "claimed"),
+    [(1, (0, 9), ()), (1, (3, 5), ((0, 2), (6, 9))), (0, (0, 9), ((0, 9),))],
+)
+def test_an_evaluation_claims_no_step_of_which_members_are_forgotten(tmp_path, per_member, lost, claimed):
+    create_run(tmp_path, {"simulation": {"ranks": 2, "ranks_per_member": per_member}})
+    buffer = EvalBuffer(view_of(Run.open(tmp_path)))
+    buffer.reservoir.follow([Era(0, 0, (0, 3), lost, (False, True)), Era(1, 0, (0, 10), (0, 9))], 1)
+    for step in range(10):
+        keep(buffer.reservoir, step, "mesh", 8, era=1)
+    assert buffer.steps_of(buffer.draw(10)[0]) == claimed
+
+
 @pytest.mark.parametrize("place", ["~/saves", "$HOME/saves"])
 def test_the_place_of_a_save_is_read_as_a_shell_would(tmp_path, monkeypatch, place):
     monkeypatch.setenv("HOME", str(tmp_path))

@@ -32,14 +32,19 @@ def train(_):
         trainer.step(loss)
 
 
-def job(directory, number, nodes, **staging):
+def commands(number):
+    roles = {"simulation": "simulate", "training": "train"}
+    return {role: [sys.executable, __file__, name, str(number * STEPS)] for role, name in roles.items()}
+
+
+def job(directory, number, nodes, members=0, **staging):
     settings = {
         "training": {"held_out_share": 0.2, "evaluate_every": 2},
         "staging": {"stock": "memory", **staging},
     }
-    roles = {"simulation": "simulate", "training": "train"}
-    commands = {role: [sys.executable, __file__, name, str(number * STEPS)] for role, name in roles.items()}
-    with headrace.LocalRun(directory, **commands, trainers=nodes, stagers=nodes, settings=settings) as run:
+    with headrace.LocalRun(
+        directory, **commands(number), trainers=nodes, stagers=nodes, members=members, settings=settings
+    ) as run:
         run.wait(120)
     return headrace.status(directory)
 
@@ -99,6 +104,21 @@ def test_with_no_carry_over_no_sample_reaches_a_disk_and_every_report_says_what_
         assert f"steps {first} to {last} are no longer replayed" in " ".join(said.stdout.split())
     with pytest.raises(headrace.HeadraceError, match="no saved samples"):
         headrace.SavedSamples(run)
+
+
+def test_saved_samples_claim_no_step_of_which_a_member_is_forgotten(tmp_path):
+    job(run := tmp_path / "run", 0, nodes=1, members=1)
+    lost = [{item["@id"].step for item in headrace.SavedSamples(run, held_out=h)} for h in (False, True)]
+    for file in files_with_samples(run):
+        file.unlink()
+    (run / "run.toml").write_text((run / "run.toml").read_text().replace("\nranks = 1", "\nranks = 2"))
+    with headrace.LocalRun(run, **commands(0), members=2) as second:
+        second.wait(120)
+    for held_out in False, True:
+        with pytest.warns(match="Some members' samples were lost"):
+            saved = headrace.SavedSamples(run, held_out=held_out)
+        assert lost[held_out] and {item["@id"].rank for item in saved} == {1}
+        assert not any(first <= step <= last for step in lost[held_out] for first, last in saved.steps)
 
 
 if __name__ == "__main__":

@@ -127,6 +127,14 @@ def stretches(eras: Iterable[tuple[bool, Steps | None]]) -> tuple[Steps, ...]:
     return united(filter(None, runs))
 
 
+def without(ranges: Iterable[Steps], gaps: Iterable[Steps | None]) -> tuple[Steps, ...]:
+    """Members of an ensemble put the same steps, so a step is covered only if no lost era has it too."""
+    for lo, hi in filter(None, gaps):
+        sides = [side for a, b in ranges for side in ((a, min(b, lo - 1)), (max(a, hi + 1), b))]
+        ranges = [(first, last) for first, last in sides if first <= last]
+    return united(ranges)
+
+
 def describe_steps(ranges: Iterable[Sequence[int]]) -> str:
     return ", ".join(f"{first} to {last}" if last > first else str(first) for first, last in ranges)
 

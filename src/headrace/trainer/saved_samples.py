@@ -12,7 +12,7 @@ import numpy as np
 import torch
 
 from headrace.core.columns import LENGTH, Bytes, Columns, parse_schema
-from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches
+from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches, without
 from headrace.core.errors import HeadraceError
 from headrace.core.meanings import Meanings, is_unstated
 from headrace.core.messages.past import Label
@@ -56,6 +56,8 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
 
     Attributes:
         steps (tuple[tuple[int, int], ...]): The first and last step of each stretch that it is drawn from.
+            Steps of which an ensemble has lost some members are left out, with a warning, though the other
+            members' samples are items.
     """
 
     def __init__(
@@ -83,6 +85,10 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
             at, step = place_of(eras, each.label.era), each.label.span.put.step
             own[at] = spanning(own.get(at), (step, step)) if held_out else eras[at].steps
         self.steps = stretches((at in own, own.get(at)) for at, era in enumerate(eras) if era.samples[use])
+        lost = [era.steps for at, era in enumerate(eras) if era.samples[use] and at not in own]
+        if run.config.simulation.ranks_per_member and (whole := without(self.steps, lost)) != self.steps:
+            self.steps = whole
+            warn("Some members' samples were lost: those outside `steps` are no fair draw.", stacklevel=2)
         self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
         self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
         if saved and not self._saved:

@@ -164,7 +164,7 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
         yield Finding("trainer_failed", "A trainer failed", exits.training, "see its log")
     if exits.gave_up:
         yield Finding("launch_failed", "The launch failed", exits.gave_up, "see the logs")
-    never = not run.status["samples"]["used"]
+    never = not run.has_used_samples
     if never and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     in_vain = run.since_opened.offered and not run.since_opened.updated

@@ -41,6 +41,15 @@ class Situation:
         """Whether the run has closed, and no launcher has an exit to wait for or means to open it again."""
         return self.finished and (self.exits is None or self.exits.final)
 
+    @property
+    def has_used_samples(self) -> bool:
+        """The running totals leave out saved samples that were used again. The last checkpoint tells then."""
+        samples = self.status["samples"]
+        if samples["used"] or samples["dropped"].get(Reason.ROLLED_BACK, 0) is not None:
+            return bool(samples["used"])
+        last = max(self.status["checkpoints"], key=lambda each: each["version"], default=None)
+        return last is not None and not last["untrained"]
+
     @cached_property
     def trainers(self) -> list[Cell]:
         return [cell for group in self.grid for cell in group if cell["state"] != "gone"]

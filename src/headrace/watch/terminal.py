@@ -187,8 +187,9 @@ def _runs(runs: list[dict[str, Any]]) -> Iterator[Text]:
     width = max(len(os.path.basename(run["run"])) for run in runs)
     for run in runs:
         loss, steps = run["held_out_loss"], run["held_out_steps"]
+        covers = f" on steps {describe_steps(steps)}" if steps else ""
         parts = [
-            f"held-out loss {loss:.4g} on steps {describe_steps(steps or [])}" if loss is not None else "",
+            f"held-out loss {loss:.4g}{covers}" if loss is not None else "",
             f"version {run['version']:,}" if (run["version"] or 0) > 0 else "",
             f"{run['used']:,} used" if run["used"] else "",
             f"{run['lagged']:,} lagged" if run["lagged"] else "",

@@ -1,7 +1,7 @@
 """Asks Slurm whether a simulation's job is still to come for a run.
 
 A job runs no code while it waits, so no file can tell. A training's job that begins after a simulation's end
-must know: in a chain of pairs it has to wait, and in a chain for one simulation it has to give its nodes back.
+must know: in a chain of pairs it has to wait, and in a chain for one simulation it has to end.
 """
 
 import os

@@ -18,7 +18,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Steps, place_of, spanning, stretches
+from headrace.core.eras import Steps, place_of, spanning, stretches, without
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.records import Evaluated, HeldOut
@@ -224,11 +224,13 @@ class EvalBuffer:
                 at, step = place_of(eras, draw.block.era), draw.block.span.put.step
                 steps[at] = spanning(steps[at], (step, step))
             lacks = tuple(era.number for era, own in zip(eras, steps, strict=True) if own is None)
-        return stretches(
+        drawn_from = stretches(
             (era.number not in lacks, own)
             for era, own in zip(eras, steps, strict=True)
             if own or era.samples[reservoir.use]
         )
+        lost = [era.steps for era in eras if era.forgotten[reservoir.use]]
+        return without(drawn_from, lost if self._view.config.simulation.ranks_per_member else ())
 
 
 def _first_bytes(draws: list[Draw], most_bytes: float) -> list[Draw]:
