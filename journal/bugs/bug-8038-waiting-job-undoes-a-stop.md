@@ -8,7 +8,7 @@
 
 **Fix.** Only one that was submitted after the stop does. An earlier one ends at once, if the run has closed.
 
-**Options and wrong guesses.** The first fix also ended the second stage of one batch script, as independent testing found. A job that only simulates is left to run, as it is if it has begun.
+**Options and wrong guesses.** The first fix also ended the second stage of one batch script, and forgot the stop at the next launch, as independent testing found. A job that only simulates is left to run, as it is if it has begun.
 
 **Cost.** None.
 

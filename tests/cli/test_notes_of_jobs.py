@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, try_to_write
+from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, forget_stop, try_to_write
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch import record, starts
@@ -54,8 +54,11 @@ def test_a_job_that_is_requeued_in_its_drain_keeps_the_simulations_failure(run, 
 def test_a_stop_holds_for_a_job_that_had_yet_to_start(run, monkeypatch, later_s, phase, ends):
     (mark := run.directory / STOP_FILE).touch()
     monkeypatch.setattr(job, "phase_on_disk", lambda _: phase)
-    allocation = Mock(requeues=0, submitted_at=lambda: mark.stat().st_mtime + later_s)
+    allocation = Mock(requeues=0, submitted_at=Mock(return_value=mark.stat().st_mtime + later_s))
     assert job._was_stopped_in_queue(run, allocation) == ends
     allocation.id = "1"
     ExitsWriter(run, Exits()).hand_on(jobs={"1": False})  # so this is a later command of its script
     assert not job._was_stopped_in_queue(run, allocation)
+    forget_stop(run)
+    allocation.id = "2"
+    assert job._was_stopped_in_queue(run, allocation) == ends

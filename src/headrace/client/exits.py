@@ -41,6 +41,7 @@ class Lasting(msgspec.Struct, frozen=True):
     goes_on: bool = False  # a job that is requeued undoes the latest close, or the one that is under way
     jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
     submitted_at: float = 0.0  # the latest of them, by the time of day. Slurm forgets it at a requeue.
+    stopped_at: float = 0.0  # the latest stop that a launch has since undone
 
 
 class Exits(msgspec.Struct, frozen=True):
@@ -192,6 +193,8 @@ def forget_stop(run: Run) -> None:
         return
     if (lasting := handed_on(run)).jobs:
         lasting = replace(lasting, jobs=dict.fromkeys(lasting.jobs, True))
+        with contextlib.suppress(OSError):
+            lasting = replace(lasting, stopped_at=(run.directory / STOP_FILE).stat().st_mtime)
         try_to_write(run.directory / EXITS_FILE, replace(last_launch(run) or Exits(), lasting=lasting))
     with contextlib.suppress(OSError):
         (run.directory / STOP_FILE).unlink()

@@ -120,8 +120,10 @@ def run_job(directory: Path, options: Options) -> None:
 def _was_stopped_in_queue(run: Run, allocation: Allocation) -> bool:
     if allocation.id in (jobs := handed_on(run).jobs):  # with no requeue, it is a later command of that job
         return allocation.requeues > 0 and jobs[allocation.id]
-    is_stopped = is_stop_asked(run.directory) and phase_on_disk(run) is Phase.CLOSED
-    return is_stopped and is_stop_asked(run.directory, allocation.submitted_at())
+    stopped_at = handed_on(run).stopped_at
+    if not (stopped_at or is_stop_asked(run.directory)) or phase_on_disk(run) is not Phase.CLOSED:
+        return False
+    return stopped_at >= (since := allocation.submitted_at()) or is_stop_asked(run.directory, since)
 
 
 def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
