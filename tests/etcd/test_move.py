@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import msgspec
 import pytest
 
 from headrace.core.errors import HeadraceError
@@ -38,7 +39,9 @@ def restarted(run, new_cluster):
     """A cluster of the same members, on new addresses that work."""
     after = new_cluster(len(run.config.run.keepers), run.secret)
     move_keepers(Run.open(run.directory), after.run.config.run.keepers)
-    assert Run.open(run.directory) == after.run
+    settings = msgspec.structs.replace(after.run.config.run, was_moved=True)
+    config = msgspec.structs.replace(after.run.config, run=settings)
+    assert Run.open(run.directory) == Run(after.run.directory, config, after.run.secret)
     after.start(*range(after.size))
     return after
 

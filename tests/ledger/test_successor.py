@@ -1,14 +1,16 @@
 """Another run may answer at a closed run's addresses, with its id and secret."""
 
 import os
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
 
 import headrace
-from headrace.core.messages import Answer
+from headrace.core.messages import Answer, Standing
 from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run
+from headrace.follower import service
 from headrace.launch.rundir import create_run
 from headrace.ledger import source
 from headrace.storage.sample_files import Folder
@@ -74,3 +76,16 @@ def test_a_disk_that_hangs_does_not_keep_the_leaders_answer_back(closed, monkeyp
     source.refuse_successor(closed)
     assert source.await_keepers(closed).answer
     head.write_text("")
+
+
+def test_a_follower_goes_by_the_disk_and_does_not_testify_of_it_to_the_successor(closed, monkeypatch):
+    answer_with(monkeypatch, closes=1, founding=6)
+    asked = []
+    monkeypatch.setattr(service, "ask", lambda *given: asked.append(given) or source.ask(*given))
+    follower = MagicMock(_run=closed, _scorer=0, _unserved_s=0, _has_successor=False)
+    follower._member.standing = follower._delivery.standing = Standing()
+    follower._delivery.version = -1
+    for _ in range(2):
+        service.FollowerService._find(follower, 0)
+        assert follower._read_records.call_args.args[0].pointer.phase is Phase.CLOSED
+    assert len(asked) == 1

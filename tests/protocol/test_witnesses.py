@@ -6,7 +6,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import Assignment, FeederJoin, Heartbeat, StagerJoin, Unavailable
+from headrace.core.messages import Assignment, Committed, FeederJoin, Heartbeat, StagerJoin, Unavailable
 from headrace.core.messages import testimony as said
 from headrace.core.records import MARKS, CommitPointer, EarlierRun, FileRef, TermStart
 from headrace.protocol.log import peers as events
@@ -96,7 +96,7 @@ def test_a_stager_passes_on_what_a_trainer_was_told_in_a_term_that_the_run_never
         run.restart("stager-1")
         run.next(Assignment, to="stager-1", within_s=20)
         departure = run.loop("trainer-1").driver.machine.departure
-        departure.founding, departure.committed = departure.founding ^ MARKS, run.committed
+        departure.founding, departure.witnessed = departure.founding ^ MARKS, run.committed
         run.resume("trainer-1")
         run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
 
@@ -105,6 +105,18 @@ def test_so_it_does_its_own_if_the_leader_calls_it_first():
     with story(homes=(0,)) as run:
         run.site.posts["stager-0"].program.view.assignment.recovery.founding ^= MARKS
         run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
+
+
+def test_a_commit_that_a_trainer_reads_from_the_disk_is_not_put_down_to_the_last_term_that_it_knew():
+    with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
+        run.kill("stager-1")
+        run.restart(run.leader)
+        version = run.version
+        run.until("the next leader commits", lambda: run.committed > version, 30)
+        run.loop("trainer-1").driver.machine.departure.hear(Committed(run.committed))
+        run.start("stager-1")
+        run.wait(3)
+        run.train(5)
 
 
 def test_a_witness_that_slept_through_more_terms_than_are_listed_stops_nothing():

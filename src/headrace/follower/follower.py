@@ -23,6 +23,7 @@ from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.follower.mailbox import Delivery, collect, contents, tell_scoring
+from headrace.ledger.source import has_successor
 from headrace.transport.blocking import Connection
 from headrace.transport.keepers import ask
 
@@ -134,6 +135,8 @@ class Follower:
         while time.monotonic() < give_up_at and empty < MOST_EMPTY_STAGERS:
             run = self._reopened()
             replies = ask(run, WantDonor("held_out"), REPLY_S)
+            if has_successor(run, replies):
+                break
             if not replies.alive or (replies.answer and replies.answer.pointer.phase is Phase.CLOSED):
                 break
             if replies.answer and (donor := replies.answer.donor):
@@ -169,6 +172,8 @@ class Follower:
 
     def _deliver(self, report: ReportScores) -> str:
         """Returns what kept it from being confirmed, if anything."""
+        if has_successor(self._reopened()):
+            return "the run has closed"
         give_up_at = time.monotonic() + PATIENCE_S
         while not (replies := ask(self._reopened(), report, REPLY_S)).answer:
             self._collect()

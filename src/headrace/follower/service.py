@@ -27,9 +27,9 @@ from headrace.core.run import Run, node_name
 from headrace.core.weight_tree import SPARE_PLACES
 from headrace.follower.mailbox import Delivery, Postbox
 from headrace.follower.member import PLACES, TreeMember
-from headrace.ledger.source import Source
+from headrace.ledger.source import Source, has_successor
 from headrace.transport.host import RealHost, own_address
-from headrace.transport.keepers import ask
+from headrace.transport.keepers import Replies, ask
 from headrace.transport.machine import dump_no_memory
 
 MAX_LINKS = 2 * (PLACES + SPARE_PLACES) + 4  # the rest are newcomers, on their way further down
@@ -60,7 +60,7 @@ class FollowerService:
         self.host = RealHost(run)
         self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost, postbox)
         self._began_at = self.host.now()
-        self._is_looking = False
+        self._has_successor = self._is_looking = False
         self._scorer = new_id(self.host.random) if only_checkpoints else 0
         self._look(0)
 
@@ -112,7 +112,11 @@ class FollowerService:
         founding = standing.founding or self._delivery.standing.founding
         told = Testimony.of(f"A follower on {node_name()}", standing.committed, version, founding=founding)
         scoring = (*self._postbox.scoring(), *[version] * (version >= 0)) if self._scorer else ()
-        replies = ask(self._run, WantDonor("weights", failed, told, self._scorer, scoring), REPLY_S)
+        replies = Replies(None, [])
+        if not (self._has_successor and has_successor(self._run)):  # which what we read on disk would stop
+            heard = ask(self._run, WantDonor("weights", failed, told, self._scorer, scoring), REPLY_S)
+            self._has_successor = has_successor(self._run, heard)
+            replies = replies if self._has_successor else heard
         is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
         answer = replies.answer
         donor = answer.donor if answer and answer.pointer.phase is not Phase.CLOSED else None

@@ -102,9 +102,14 @@ def ask_own(run: Run, question: Ask, timeout_s: float) -> Replies:
     return Replies(None, []) if _is_a_successor(own, replies) else replies
 
 
+def has_successor(run: Run, replies: Replies | None = None) -> bool:
+    """By those replies, or else by asking."""
+    return bool(own := _heads_on_disk(run)) and _is_a_successor(own, replies or ask(run, Ask(), ASK_S))
+
+
 def refuse_successor(run: Run) -> None:
     """Before an order is sent to the keepers."""
-    if (own := _heads_on_disk(run)) and _is_a_successor(own, ask(run, Ask(), ASK_S)):
+    if has_successor(run):
         raise HeadraceError(
             f"The run in {run.directory} has ended, and a new one that was begun from its run.toml and "
             "secret has its keepers' addresses: give that one's directory."

@@ -12,7 +12,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import FileRef
 from headrace.core.run import Run
-from headrace.transport.keepers import ask
+from headrace.ledger.source import ask_own
 
 REPLY_S = 0.5
 FIGURES = ("version", "loss", "held_out_loss", "held_out_mean", "held_out_version", "held_out_steps")
@@ -47,7 +47,7 @@ class SideBySide:
                 if self._closes.get(directory) != close:
                     self._rows[directory], self._closes[directory] = _row(directory, status_of(run)), close
                 return self._rows[directory]
-            if answer := ask(run, Ask(), REPLY_S).answer:
+            if answer := ask_own(run, Ask(), REPLY_S).answer:
                 self._rows[directory] = _row(directory, answer.status)
                 return self._rows[directory]
         return self._rows.get(directory, _row(directory, {})) | {"phase": "silent"}

@@ -14,8 +14,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Trace, Unavailable, WantTrace
 from headrace.core.run import Run
 from headrace.core.trace import Event, Timeline
+from headrace.ledger.source import ask_own
 from headrace.transport.blocking import Connection
-from headrace.transport.keepers import ask
 
 REPLY_S = 5.0
 ROLES = ("leader", "trainer", "stager")  # from top to bottom
@@ -38,7 +38,7 @@ class Recording:
 
 
 def record(run: Run, rounds: int, longest_s: float) -> Recording:
-    replies = ask(run, Ask(), REPLY_S)
+    replies = ask_own(run, Ask(), REPLY_S)
     if replies.answer is None:
         raise HeadraceError(f"No keeper of {run.directory} is in charge: only a live run can be traced.")
     try:

@@ -15,7 +15,8 @@ class Departure:
     def __init__(self) -> None:
         self.is_under_way = False
         self.version = self.committed = -1
-        self.founding = 0  # of the run that it first heard of, as it was told with `committed`
+        # The latest commit that came with a founding, of the run that it first heard of. The disk gives none.
+        self.witnessed, self.founding = -1, 0
         self.state = 0  # its own digest of that version; 0 until it has applied that update
         self.fate: VersionFate | None = None  # the leader's answer
         self.restored_to = 0  # the checkpoint of the latest restore
@@ -61,8 +62,9 @@ class Departure:
             return
         if self.founding and run_in(news.founding) not in (0, run_in(self.founding)):
             return  # another run's commits save nothing of this trainer's
-        if news.version >= self.committed:
-            self.committed, self.founding = news.version, news.founding or self.founding
+        self.committed = max(self.committed, news.version)
+        if news.founding and news.version >= self.witnessed:
+            self.witnessed, self.founding = news.version, news.founding
         if news.version == self.version:
             self._saved_through = max(self._saved_through, self.version)
         if news.state:

@@ -323,7 +323,10 @@ class ReplicaMachine:
             joins=event.joins,
             hears_means=self._hears_means,
             testimony=Testimony.of(
-                f"Trainer {self._name}", self.committed, self._held.furthest, founding=self.departure.founding
+                f"Trainer {self._name}",
+                self.departure.witnessed,
+                self._held.furthest,
+                founding=self.departure.founding,
             ),
         )
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
