@@ -29,6 +29,7 @@ NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",
     "format": "Says which release made the run. Leave it as it is.",
+    "was_moved": "Says that the keepers have been moved. Leave it as it is.",
     "seed": "Keys the permutation that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
     "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
