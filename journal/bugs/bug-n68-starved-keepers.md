@@ -14,4 +14,5 @@ Five keepers that *start* on one core beside 30 loops did. The first bid got in 
 - A swap was given up after 3 s, even where one try took 5. It now has four times its first try, if that is longer. That is up to 20 s more for a leader that is cut off from a slow etcd.
 
 **It is still open.** The same start then had three terms and one commit in 130 s, and no trained version (one run each). Most of a keeper's share seems to go on etcd's heartbeats, probes, and a handshake after each missed deadline.
+With only the etcds throttled, five runs of 30 s made 0 to 15 versions before the three mends, and 0 to 5 after: no gain was shown.
 Slowing those with the load has not been tried. Bug N86 pulls the other way: it is the patience that standbys already learn from late heartbeats, so that was left as it is.
