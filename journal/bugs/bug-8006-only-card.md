@@ -18,5 +18,6 @@ A trial's time includes its handshake, so by estimate a lone card is found slow 
 
 **What is left.** Only stagers report cards, so a run of one stager shows none, and a card that nothing uses is not looked at. A card with no address at the start is not used until its stager restarts, as that stager's log says.
 By reading, it sets nobody's pace, as links use the rest.
+`status` names a way, and so both its ends. Of two nodes, the leader may leave out the healthy one while a card is found: with both cards of the other bad, it had gradients in 21 of 43 versions in the first 10 s, and then in all.
 
 **Test.** `tests/transport/test_failing_cards.py`, from both ends. Its caller now listens too, as a stager does.
