@@ -19,4 +19,5 @@ set_target_properties(headrace PROPERTIES PUBLIC_HEADER include/headrace.h)
 target_include_directories(headrace PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
 target_link_libraries(headrace PRIVATE OpenSSL::Crypto Threads::Threads)
 target_link_options(headrace PRIVATE LINKER:-z,nodelete)  # a note's thread may outlast a dlclose
+target_link_options(headrace PRIVATE -static-libgcc)  # for the unwinder, by which a close sees a handler
 headrace_install(headrace headrace "Hands a simulation's arrays to a Headrace run" "")
