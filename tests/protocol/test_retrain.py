@@ -358,10 +358,9 @@ def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint()
                 assert {used_in[block.span.put, block.span.lo + at] for at in range(lo, hi)} == {version}
 
 
-@pytest.mark.parametrize("source", ["latest", "scratch"])
-def test_replace_weights_takes_the_scripts_own_though_its_trainer_was_started_for_a_retrain(source):
+def test_replace_weights_takes_the_scripts_own_though_its_trainer_was_started_for_a_retrain():
     with trained() as run:
-        until_training(run, trainers := begin(run, source))
+        until_training(run, trainers := begin(run, run.pointer.history[1].version))
         run.site.truth.replacement = 1
         for post in (run.site.posts[name] for name in trainers):
             post.process.exit()
