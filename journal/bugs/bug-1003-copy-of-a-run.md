@@ -15,3 +15,5 @@
 **Test.** `tests/histories`, whose random histories copy a run, with a new secret and without.
 
 **A later report.** A backup that was put back into the run's own, emptied directory deleted its earlier files under `carry_over_dir` at its next close, though the guide said that a run which was put back leaves them. That run cannot be told from one that simply went on (`rsync` may change nothing at all), and that one deletes the same files, once it has saved from them again. So the guide's sentence was wrong, and was corrected. The page on backups now says to include that folder.
+
+**Checked by a second reader.** The later report is rightly no bug, since a run that went on deletes the same files and a backup without them was never whole, though only an `rsync` in place cannot be told: in an emptied directory the keepers' own have new inodes or times, which `storage/copies.py` sees.

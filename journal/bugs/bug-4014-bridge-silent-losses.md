@@ -15,3 +15,5 @@
 **What is left.** Under SST's default settings no reader can have the labels: in ADIOS2 2.12.1, `SstWriter::MarshalAttributes` sends the empty single value of a list of strings, so they never leave the writer.
 Two of the writer's settings were tried. With `MarshalMethod = BP` they reach the trainer, and the guide now says so. With `UseOneTimeAttributes` they do too, but a step then has only the attributes that were written in it,
 and the bridge refused an openPMD series after its first iteration. The plugin delivers them.
+
+**Checked by a second reader.** ADIOS2's public source bears out that no reader can recover the labels, but that rules out only a fix in the bridge: nothing here covers the `long double` attribute, or having the gate choose `BP` in a writer with a shared ADIOS2, which was not tried.

@@ -22,7 +22,7 @@ Several slow or paused senders can still each have part of a large block here, a
 
 With ten senders of 32 MB samples on a shared link of 240 Mbit/s, and `memory_mb = 400`, the peak fell from 511 MB to 359.
 
-**What failed.** At first it stayed at 395 to 405 MB, and I blamed a rule that always had room for one slow block. The cause was that warmed pages heeded no limit, and no sweep knew of them. Both now do.
+**What failed.** At first it stayed at 395 to 405 MB, and we blamed a rule that always had room for one slow block. The cause was that warmed pages heeded no limit, and no sweep knew of them. Both now do.
 
 **Cost.** Paused senders whose blocks fill that half hold up other large blocks for `lost_after_s`. A full buffer drops more while it lends.
 

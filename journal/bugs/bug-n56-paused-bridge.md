@@ -16,3 +16,5 @@ Nor does it bound the other two waits, at the join and at the close. There the w
 A whole fix must take each step off the writer inside its own process, which is [the plugin](../adios2-plugin.md). For a writer with no gate there is none: only the reader's word or its end releases it, and a paused node gives neither.
 
 **Test.** Only the known issue's.
+
+**Checked by a second reader.** The argument holds for a writer with no gate, but behind the gate it shows only that one fix failed: the gate could also queue SST's writes on a thread of its own, which might end the wait in mid-stream without cutting the bridge, though not those at the join and the close, and that was not tried.
