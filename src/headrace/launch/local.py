@@ -232,8 +232,8 @@ class LocalRun:
     def closed(self) -> bool:
         """Whether the run has closed. Raises HeadraceError once the launcher has given up.
 
-        It does so if every trainer, stager or feeder keeps failing, or most keepers do. Unless nothing has
-        been trained on, it first lets the simulation finish, and commits.
+        It does so if every trainer, stager or feeder keeps failing, or most keepers do. It first lets a
+        simulation that is running finish, and commits.
         """
         finished, gave_up = self._launcher.has_closed, self._launcher.lifecycle.gave_up
         if gave_up and self._launcher.is_over.is_set():

@@ -193,7 +193,7 @@ class Producer:
         """Make this many bytes of shared memory ready, up to the ring's limit, so that puts are fast.
 
         Call it once, before the first step, with two steps' worth or more. It is needed if a step has more
-        than a few hundred MB. A GB may take a second: this is the one call that the 500 ms do not cover.
+        than a few hundred MB. A GB may take a second, which the 500 ms do not cover.
         """
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
