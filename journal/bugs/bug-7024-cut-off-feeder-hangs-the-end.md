@@ -14,6 +14,9 @@ Closing a silent link early would lose blocks that a mended one still delivers.
 
 **Wrong guesses.** The wait used up the 30 s after which training on is given up, so that no longer counts. And giving up a link's blocks at first passed for progress, which doubled the wait.
 
+**Tried by a second tester.** Two drains lost samples with no cut. A block that took over 30 s to arrive was given up, so a stager now answers every 5 s while bytes come.
+And so were the samples of trainers that were only applying updates slowly, which now count as usable unless a donor has left their stager unanswered.
+
 **Cost.** A cut that outlasts the wait now costs those samples. The close comes up to a minute later than with no cut. `FeederReport` has one more field.
 
 **Test.** `test_a_drain_says_whose_samples_are_out_of_reach_and_ends_without_them` in `tests/protocol/test_broken_links.py`.

@@ -16,6 +16,9 @@ A limit on the wait would end the only replica during a long outage of the keepe
 **What is left.** A keeper has eight places for such links, to bound its sockets. A process that is cut off until the system gives up resending gets no word, and nor does a keeper, or a trainer whose stager has died.
 A trainer whose stager missed the close must raise, since no process is left that has the final version. So must one whose stager was down during the restore.
 
+**Tried by a second tester.** The keeper of a closed run ended stagers that had been started for the resume. One that knows of a close now takes no such link.
+Repeating the test also showed that a stager which came before its only keeper never asked again.
+
 **Cost.** Up to eight of a keeper's sockets, and one of such a stager's.
 
 **Tests.** `test_a_stager_with_no_disk_in_common...` in `tests/system/test_missed_end.py`. Two scripts in `tests/known/admitted` show the rest.

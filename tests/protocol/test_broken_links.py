@@ -4,12 +4,23 @@ from unittest.mock import Mock
 
 import pytest
 
-from headrace.core.config import MB
-from headrace.core.messages import Block, FileChunk, LoggedUpdate, Slice, Taken, WantSnapshot, WantUpdates
+from headrace.core.config import MB, Config
+from headrace.core.host import Receiver
+from headrace.core.messages import (
+    Block,
+    Farewell,
+    FileChunk,
+    Hello,
+    LoggedUpdate,
+    Slice,
+    Taken,
+    WantSnapshot,
+    WantUpdates,
+)
 from headrace.core.records import Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
-from headrace.protocol.run.drain import OUT_OF_REACH_S
-from headrace.stager.samples.shuffle import Outlet
+from headrace.protocol.run.drain import OUT_OF_REACH_S, Drain
+from headrace.stager.samples.shuffle import Inlet, Outlet
 from tests.protocol.rig import status
 from tests.protocol.script import story
 
@@ -173,3 +184,33 @@ def test_a_drain_waits_for_no_trainer_behind_a_slow_link_and_uses_its_samples(la
         run.site.network.slow["node-2"] = late_s
         run.wait(4.0)
         assert not {"run_ended", "lost"} & close(run, 20).keys()
+
+
+@pytest.mark.parametrize(
+    ("fields", "gives_up"),
+    [({}, False), ({"failed": (1,)}, True), ({"active": 0, "passing": 8}, False), ({"active": 0}, True)],
+)
+def test_a_drain_waits_for_a_trainer_that_catches_up_and_for_a_link_that_lives(fields, gives_up):
+    statuses, machine = [status(1), status(2, replicas=0, unseen=8, **fields)], Drain(Config())
+    awaited = {each.stager: Mock(status=each, **{"member.name": "node"}) for each in statuses}
+    assert [machine.has_left_stagers(awaited, statuses, now) for now in (0, 100)] == [False, gives_up]
+
+
+def test_a_block_that_is_slow_to_arrive_is_answered_meanwhile():
+    view, link = Mock(clock=lambda: 0.0, **{"host.now": lambda: 0.0}), Mock(received=0)
+    inlet = Inlet(Mock(), view, link, Hello(1, 2, "samples", 0.0))
+    view.clock = lambda: 10.0
+    for link.received, answers in (0, 1), (100, 2), (200, 2):
+        inlet.show_progress()
+        assert link.send.call_count == answers
+
+
+def test_only_one_that_asked_before_the_close_is_left_a_farewell():
+    with story() as run:
+        process, address = run.site.client._process, f"{run.leader}:7400"
+        process.dial(address, Receiver()).send(Farewell())
+        close(run, 15)
+        process.dial(address, Receiver()).send(Farewell())
+        run.until("the keepers have gone", lambda: not run.site.of("keeper"), 30)
+        run.wait(1.0)
+        assert [len(run.seen(Farewell, **{end: "keeper"})) for end in ("to", "sender")] == [2, 1]

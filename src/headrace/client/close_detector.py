@@ -136,6 +136,7 @@ class CloseDetector:
         sees_any = any(os.path.exists(self._run.keeper_directory(n)) for n in range(len(keepers)))
         farewell = FarewellLink(host, () if sees_any or was_told else keepers)
         farewell.look(in_touch=True)
+        farewell.look(in_touch=False)  # that keeper may not be up yet, and is then asked again
 
         def look() -> None:
             farewell.look(is_in_touch := in_touch())

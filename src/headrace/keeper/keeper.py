@@ -127,6 +127,10 @@ class Keeper(Receiver):
     def disk_hangs(self) -> bool:
         return self._blobs.disk_hangs
 
+    @property
+    def _knows_of_a_close(self) -> bool:
+        return Phase.CLOSED in (self.pointer.phase, self._peers.noted.phase)
+
     def stays_for_a_reader(self) -> bool:
         return self._blobs.checkpoints.has_readers() and self.pointer.phase is Phase.CLOSED
 
@@ -159,7 +163,7 @@ class Keeper(Receiver):
             case Knock():
                 link.send(message)
                 link.finish()
-            case Farewell() if len(self._awaiting_farewell) < MOST_FAREWELLS:
+            case Farewell() if len(self._awaiting_farewell) < MOST_FAREWELLS and not self._knows_of_a_close:
                 self._awaiting_farewell.add(link)
                 link.send(Knock())
             case WantFile() | FileChunk():

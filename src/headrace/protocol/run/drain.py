@@ -39,11 +39,16 @@ class Drain:
     def has_left_stagers(self, awaited: dict[int, Seen], taking_part: list[Status], now: float) -> bool:
         samples = {stager: seen.status.samples for stager, seen in awaited.items() if seen.status}
         held = {stager: each.unseen - each.passing for stager, each in samples.items()}
-        usable = [each.samples.unseen - each.samples.passing for each in taking_part if each.node.replicas]
+        # Trainers that are behind will catch up, unless a donor has left them unanswered.
+        able = (s for s in taking_part if s.node.replicas or (s.node.active and not s.catch_up.failed))
+        usable = [each.samples.unseen - each.samples.passing for each in able]
         if held != self._stuck[0] or not usable or any(usable):
             self._stuck = held, now
         holders = [awaited[stager].member.name for stager, each in samples.items() if each.unseen]
-        return self._does_without(holders, "a trainer", now - self._stuck[1])
+        still_s = now - self._stuck[1]
+        if any(each.passing for each in samples.values()):  # a stager counts them only while their link lives
+            still_s = min(still_s, self._limit_s)
+        return self._does_without(holders, "a trainer", still_s)
 
     def _does_without(self, nodes: list[str], taker: str, still_s: float) -> bool:
         if not nodes or still_s > self._limit_s:  # I18: a drain gives up samples that are out of reach

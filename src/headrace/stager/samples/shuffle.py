@@ -45,6 +45,7 @@ MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afte
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
 STALLED_S = 0.5  # an outlet that has had no answer for so long holds up no feeder
+SHOW_PROGRESS_S = 5.0
 BETWEEN_TURNS_S = 0.002
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
@@ -98,6 +99,12 @@ class Inlet(Receiver):
         if not self._window and self._sender in self._view.members and self._shuffler.window:
             self._answer()
 
+    def show_progress(self) -> None:
+        """A block may take longer to arrive than a drain waits for a silent link."""
+        received, at = self._at_answer
+        if self._view.clock() > at + SHOW_PROGRESS_S and self.link.received != received:
+            self._answer()
+
     def reassure(self) -> None:
         """Tell a feeder that its blocks only wait, or it would take us for paused and dial another."""
         if self._sender not in self._view.members:
@@ -114,6 +121,7 @@ class Inlet(Receiver):
         self._taken += 1
 
     def _answer(self) -> None:
+        self._at_answer: tuple[int, float] = self.link.received, self._view.clock()
         self._answered, self._window = self._taken, self._shuffler.window
         self.link.send(Taken(self._taken, self._window, self._shuffler.gate.credit, self._shuffler.crowded))
 
@@ -327,6 +335,7 @@ class Shuffler:
         consumers = view.assignment.samples.handovers.get(view.me, []) if view.assignment else []
         for inlet in list(self._inlets.values()):
             inlet.reopen_window()
+            inlet.show_progress()
         for peer, outlet in list(self._outlets.items()):
             rested = outlet.down and view.clock() - outlet.waiting_since > REDIAL_S
             needed = peer in demand_weights or peer in consumers or outlet.unanswered
