@@ -65,3 +65,5 @@ At 3d6bd041, which also has the fixes to the history, the stagers' draws and the
 | Longest block, ms | 434, 89, 126 | 117, 137, 137 |
 
 The median is 3% lower, within the earlier commit's range. The promises held in all runs. Steps of many small puts were not timed.
+
+At e7e34e05, which also has the fixes for broken links, drains and witnesses, that comparison gave 576, 648 and 663 MB/s against 615, 621 and 631. The median is 4% lower, again within the earlier commit's range.

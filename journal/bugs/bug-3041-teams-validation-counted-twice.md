@@ -8,10 +8,10 @@
 
 **Fix.** Teammates compare digests of their batches and of the result. If both agree, the result counts once.
 
-**Options and wrong guesses.** Turning the sampler on is what DDP does, but a score that is logged without `sync_dist` would then silently cover a part of the cases. Going by the batches alone breaks a module that divides each batch itself. Going by each of a metric's states alone would divide two trainers' sum by one's count.
+**Options and wrong guesses.** Turning the sampler on is what DDP does, but a score that is logged without `sync_dist` would then silently cover a part of the cases. Going by the batches alone breaks a module that divides each batch itself. Going by each of a metric's states alone would divide two trainers' sum by one's count. The first digest passed over all but tensors, so a divided validation of dataclasses counted half, as independent testing found.
 
 **Cost.** A digest of each of a validation's batches.
 
-**What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP.
+**What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. So is one whose batches are objects that cannot be compared. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP.
 
 **Test.** The validation in `tests/team/fit.py`.

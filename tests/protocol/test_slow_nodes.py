@@ -127,6 +127,15 @@ def test_one_that_is_relieved_for_its_slices_is_not_sidelined_for_one_pause():
     assert slow.relieved == {1}
 
 
+def test_one_pause_that_is_charged_twice_in_a_round_sidelines_nobody():
+    slow, members = SlowNodes(0.0), range(1, 5)
+    for now, silent in (0.3, {1}), (0.4, set()), (0.5, {1}):  # a longer patience hid it for a moment
+        slow.note_silent(silent, len(members), 0.4, now)
+        if silent:
+            slow.judge([status(me) for me in members], members, ROUND_S, now, is_held_up=True)
+    assert (slow.relieved, slow.sidelined) == ({1}, set())
+
+
 def test_a_peer_whose_own_longest_transit_is_excused_can_bear_witness():
     """The leader crashed, as it took that peer to be late with somebody too."""
 

@@ -158,6 +158,7 @@ class SlowNodes:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
 
         If the round `is_held_up` instead, a stager that is late twice in it goes down both steps at once.
+        A first silence never sidelines it: the same pause may have been charged before it was seen.
         """
         judged_before, self._judged_at = self._judged_at, now
         elapsed_s = now - judged_before
@@ -195,7 +196,7 @@ class SlowNodes:
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
                 is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
                 record.step_down(
-                    why, (stager in self.relieved and not is_one_pause) or is_held_up, round_s, now
+                    why, (stager in self.relieved or is_held_up) and not is_one_pause, round_s, now
                 )
         before = self.relieved
         self._choose(members, now)

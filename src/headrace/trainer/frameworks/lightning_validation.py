@@ -16,6 +16,8 @@ from torchmetrics.utilities.distributed import gather_all_tensors
 
 from headrace.storage import snapshot
 
+COMPARABLE = torch.Tensor, str, int, float, bool, type(None)
+
 
 class TeamValidation(pl.Callback):
     def __init__(self, sharers: int) -> None:
@@ -54,4 +56,6 @@ class TeamValidation(pl.Callback):
 
 
 def _digest(before: int, tree: Any) -> int:
-    return snapshot.digest([before, [each for each in tree_leaves(tree) if type(each) is torch.Tensor]])
+    """What cannot be compared counts as different in each teammate."""
+    leaves = (each if type(each) in COMPARABLE else dist.get_rank() for each in tree_leaves(tree))
+    return snapshot.digest([before, *leaves])
