@@ -116,10 +116,6 @@ class Permutation:
         """How many samples are kept when each sample's chance is `share`."""
         return self._samples if share >= 1 else min(self._samples, int(share * self.count + self.dither))
 
-    def share_to_win(self, priority: int) -> float:
-        """The least share at which `kept` includes this priority. It ranks priorities of puts of any size."""
-        return (priority + 1 - self.dither) / self.count
-
     def indices(self, lo: int, hi: int) -> NDArray[np.int64]:
         """The indices of the samples that hold priorities lo..hi-1, in priority order."""
         return (np.arange(lo, hi, dtype=np.int64) * self.stride + self.start) % self.count

@@ -40,10 +40,6 @@ class Cost:
         self._longest = 0, 0  # the samples and the bytes of the one with the most samples
 
     @property
-    def is_known(self) -> bool:
-        return bool(self._recent)
-
-    @property
     def can_shrink(self) -> bool:
         """Whether a smaller batch can be expected to take less time. A first batch says nothing."""
         return len(self._recent) > 1 and self.elasticity >= LEAST_ELASTICITY

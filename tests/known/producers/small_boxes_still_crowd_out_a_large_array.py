@@ -10,7 +10,7 @@ Cause: not traced. `Room.odds` is the plan's `left / asked`, but a whole array t
 gets nothing once the small grants have left less than its size.
 """
 
-import _producers as rig
+import _rig as rig
 
 STEPS = 60
 SIMULATION = (
