@@ -15,3 +15,15 @@
 **What is left.** A clone that is mounted at the same path on another machine, and sees the same `carry_over_dir`, differs in nothing from the run itself.
 
 **Test.** `tests/storage/test_save_owner.py`.
+
+## The second attempt
+
+**Wrong guess.** That the clone differs in nothing. It is mounted from another device or server, or is a local disk on another machine. A save now records that (`storage/volumes.py`).
+
+**Options.** The boot alone would leave a save behind at each reboot, and the machine's name alone at each new container. So either will do. Neither is asked of a shared file system.
+
+**Cost.** A disk that moves to another machine, or comes up under another device's name, leaves its last save behind once.
+
+**What is left.** A clone of the whole machine, with its names, which nothing tells from a reboot. Shared file systems were tried only as lines of a made-up mount table, and ext4 on loop devices.
+
+**Test.** `tests/storage/test_volumes.py`.

@@ -15,3 +15,16 @@
 **Cost.** If most nodes can call and none of the keepers can call them, each keeper takes over in vain once in two minutes.
 
 **Test.** `tests/protocol/test_outnumbered_leader.py`.
+
+## The second attempt
+
+**Fix.** A row that has been all silent for 2 s, while a member calls by way of a standby, exchanges one member for a relay of a row that has two. The leader then reaches it through that one, and no sample moves.
+
+**Other options.** Merely not to declare such a stager lost would leave its trainers idle and its samples stuck, for as long as the cut lasts. To let a relay serve a second row would change every message on that path.
+Any answering member will not do as the loan: it may be its own row's only way, or have none.
+
+**Cost.** One new layout, and rows that may stay mixed across racks. Above 64 stagers only rows that this leader has heard are helped, since all look silent to a new one. That was not tried at such a size.
+
+**What is left.** Rows of one have nothing to lend, and a `lost_after_s` under about 3 s ends before the call has been passed on.
+
+**Test.** `test_whole_rows_that_are_too_few_to_replace_it_are_reached_through_others`.

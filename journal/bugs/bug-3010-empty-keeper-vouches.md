@@ -26,3 +26,7 @@ It is written anew at each commit and close, or `rsync -rc` would leave it out. 
 
 The note of custody has its own time already, but is not synced, so a power cut would have looked like a copy. The file system's id was left out too: it can differ between machines and boots, and each keeper's own directory would then be doubted.
 So a mounted snapshot of a whole volume still passes for the original, as in [bug 1007](bug-1007-rolled-back-file-system.md).
+
+**A snapshot that is mounted from another device, or on another machine, is now a copy.** `home` also names its volume, as [a save does](bug-1018-copy-with-the-same-inode.md), and so asks no shared file system for its id.
+With ext4 on loop devices, `export` then refused. The cost: a keeper's own disk that moves counts as a copy until its keeper has caught up, which matters only if it lags and another is missing.
+What is left is a snapshot that is put back on the same device, which is bug 1007's case. See `tests/storage/test_volumes.py`.

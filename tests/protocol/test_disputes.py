@@ -6,7 +6,7 @@ each swap, these stories require that no commit builds on it.
 
 import pytest
 
-from headrace.core.messages import GoBack, Update
+from headrace.core.messages import GoBack, Load, Update
 from headrace.core.records import Phase
 from headrace.protocol.recovery.commits import PEERS_CHECK_S
 from headrace.protocol.replica.speed import Speed
@@ -240,3 +240,19 @@ def test_a_paused_trainer_adds_no_weight_to_its_faulty_neighbour():
         run.wait(2)
         run.resume("trainer-1")
         run.until("it is undone", lambda: run.restores == [wrong - 1], 15)
+
+
+@pytest.mark.parametrize(("homes", "slowness"), [((0, 1), 100), ((0, 1), 200), ((0, 1, 1), 100)])
+def test_a_much_slower_peer_computes_every_step_though_the_log_is_short(homes, slowness):
+    with story(homes=homes, compute_s=0.02, checkpoint_every_s=2.0, update_log_mb=1e-6) as run:
+        for index in range(1, len(homes)):
+            run.loop(f"trainer-{index}").slowness = slowness
+        run.wait(20)
+        loads, replica, first = len(run.seen(Load)), run.loop("trainer-0").replica, run.version
+        run.wait(20)
+        assert len(run.seen(Load)) == loads and run.version > first + 100
+        run.until("the peer is far behind", lambda: run.loop("trainer-1").driver.version < run.version - 4)
+        replica.bias = 0.5
+        run.train(2, within_s=10)
+        replica.bias = 0.0
+        run.until("it is undone", lambda: run.restores, 30)

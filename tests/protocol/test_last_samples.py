@@ -1,5 +1,7 @@
 """The stream has ended, and the last fresh samples are where no trainer is about to use them (I18)."""
 
+import pytest
+
 from headrace.core.host import Receiver
 from headrace.core.messages import (
     Assignment,
@@ -11,6 +13,7 @@ from headrace.core.messages import (
     Verdict,
     WantBatch,
 )
+from headrace.core.records import Phase
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.stager.samples.serving import DRAIN_VERSIONS
 from tests.protocol.rig import status
@@ -77,3 +80,14 @@ def test_they_run_out_exactly_at_the_end_of_a_batch_on_a_stager_that_was_never_s
         run.wait(0.3)
         assert not run.seen(Exhausted)
         assert [part.fresh for part in run.seen(BatchRef)[-1].message.parts if part.fresh] == []
+
+
+@pytest.mark.parametrize("homes", [(0, 1, 2), (0, 0, 1), (0, 0)])
+def test_they_are_held_by_a_trainer_that_was_sent_every_update_and_applies_them_slowly(homes):
+    with story(homes=homes, update_log_mb=1.0, lost_after_s=30.0) as run:
+        run.loop("trainer-1").update_s = 4.0
+        run.train(30, within_s=10)
+        run.stop()
+        run.until("the drain is over", lambda: run.pointer.phase in (Phase.CLOSING, Phase.CLOSED), 20)
+        run.loop("trainer-1").update_s = 0.0
+        run.close_and_audit()

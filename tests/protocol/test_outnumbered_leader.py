@@ -5,6 +5,8 @@ import pytest
 from headrace.core.messages import LeaderReach
 from headrace.protocol.log.callers import IN_VAIN_S, Callers
 from tests.protocol.script import KEEPERS, story
+from tests.simulator.grid import grid, rows
+from tests.simulator.test_cuts import mend_and_check
 
 
 @pytest.mark.long
@@ -56,3 +58,17 @@ def test_keepers_do_not_take_turns_for_nodes_that_none_can_call():
     callers.tick(True, reach, 3.0)
     assert not callers.outnumber(reach, call(callers, 3, 10.0))
     assert callers.outnumber(reach, call(callers, 3, 10.0 + IN_VAIN_S))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("nodes", "cut_rows"), [(5, 1), (8, 1), (9, 1), (16, 2)])
+def test_whole_rows_that_are_too_few_to_replace_it_are_reached_through_others(nodes, cut_rows):
+    with grid(nodes) as site:
+        before = {post.program.view.me for post in site.of("stager")}
+        behind = frozenset(name for row in sorted(rows(site), key=len)[:cut_rows] for name in row)
+        leader, since = frozenset([f"keeper-{site.truth.pointer.keeper}"]), site.world.now + 6
+        site.network.cuts += [(leader, behind), (behind, leader)]
+        site.world.run(10)
+        assert all(post.program.view.members.keys() == before for post in site.of("stager"))
+        assert len({name for at, name, _ in site.truth.applied if at > since}) == nodes
+        mend_and_check(site, 0)

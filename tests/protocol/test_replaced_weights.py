@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import Save
+from headrace.core.messages import Assignment, FileChunk, Load, Save
 from headrace.protocol.replica.first_weights import STILL_HELD
 from tests.protocol.script import KEEPERS, Run, story
 
@@ -107,3 +107,19 @@ def test_anybody_may_die_in_that_swap(lands, victim):
         until_training(run, "trainer-0")
         assert len(replacements(run)) == 1
         run.close_and_audit()
+
+
+def test_a_snapshot_of_the_old_weights_that_was_on_its_way_goes_to_no_new_trainer():
+    with story(homes=(0, 1), same_start=False, checkpoint_every_s=1.0) as run:
+        chunks = run.hold(FileChunk, to="stager-1")
+        run.restart("trainer-1")
+        run.until("a snapshot is on its way", lambda: chunks.caught)
+        run.wait(0.2)
+        run.kill(*TRAINERS)
+        start(run, "trainer-0", replacement=1)
+        run.until("they are replaced", lambda: replacements(run), 20)
+        start(run, "trainer-1", replacement=1)
+        run.next(Assignment, lambda each: each.recovery.snapshot_donors, to="stager-1")
+        chunks.release()
+        assert run.next(Load, to="trainer-1").message.version >= min(replacements(run))
+        until_training(run, *TRAINERS)

@@ -43,6 +43,7 @@ class SavePlace(Struct, frozen=True, array_like=True, gc=False):
 
     folder: bytes  # from the run's directory, if it is in that
     owner: Natural  # follows from the run's secret and id, and its directory's inode
+    volume: bytes = b""  # of that directory: see storage/volumes.py
 
 
 class SampleSave(Struct, frozen=True, array_like=True):

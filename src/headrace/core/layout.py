@@ -8,7 +8,7 @@ node sends about twice the model's size.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from functools import cached_property, lru_cache
 from operator import attrgetter
 from typing import Annotated, Literal, TypeVar
@@ -145,6 +145,20 @@ def arrange(
         moved = len(moving.intersection(places)) if len(rows) == len(before) else 0
         allowed = MOST_MOVED * sum(map(abs, racks.values()))
         gather_racks(rows, attrgetter("rack"), moving, max(0, allowed - moved))
+    return tuple(map(tuple, rows))
+
+
+def lend_relays(
+    groups: tuple[tuple[Member, ...], ...], silent: Container[int], relays: Container[int]
+) -> tuple[tuple[Member, ...], ...]:
+    """Each row that is all silent exchanges a member for a relay of a row that has another."""
+    rows = [list(row) for row in groups]
+    spares = [
+        (row, column) for row in rows for column in [c for c, each in enumerate(row) if each.id in relays][1:]
+    ]
+    cut_off = [row for row in rows if all(member.id in silent for member in row)]
+    for row, (lender, column) in zip(cut_off, spares, strict=False):
+        row[-1], lender[column] = lender[column], row[-1]
     return tuple(map(tuple, rows))
 
 

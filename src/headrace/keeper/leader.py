@@ -298,7 +298,7 @@ class Leader:
         elif isinstance(message, WantDonor | ReportScores):
             self._guide.serve(link, message)
         elif isinstance(message, StagerJoin):
-            asked = JoinAsked(message, self._rounds.needed)
+            asked = JoinAsked(message, self._rounds.needed, self._broadcaster.relays)
             self._carry_out(self._membership.step(asked, self._clock()), link)
             link.finish()
         else:

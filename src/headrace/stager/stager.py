@@ -28,6 +28,7 @@ from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
+from headrace.protocol.replica.waits import is_swamped
 from headrace.stager.control import Uplink
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
@@ -327,6 +328,7 @@ class Stager(Receiver):
                 checked=foremost.checked if foremost else 0,
                 computed_from=foremost.computed_from if foremost else 0,
                 disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
+                is_swamped=is_swamped(active, view.facts, view.clock()),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
             gradients=GradientStatus(

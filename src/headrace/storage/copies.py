@@ -14,9 +14,11 @@ from pathlib import Path
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import POINTER_FILE, replace_durably
+from headrace.storage.volumes import is_on_volume, volume_of
 
-HOME_FILE = "home"  # the directory's inode, which a copy does not keep, and then this file's own time
+HOME_FILE = "home"  # the directory's inode, which a copy does not keep, this file's own time, and its volume
 IN_DOUBT = b"in doubt"  # in its place: a keeper was started on this copy, and has not caught up yet
+ELSEWHERE = b"elsewhere"  # stands for the inode, if that was on another volume
 SLACK_S = 1.0  # some file systems keep only whole seconds
 AT_FDCWD, STATX_BTIME, BIRTH = -100, 0x800, struct.Struct("=I76xqI")  # of statx, which Python lacks
 
@@ -29,7 +31,7 @@ def note_home(directory: Path, has_caught_up: bool = False) -> None:
         if has_caught_up or (is_own and not noted):
             os.utime(directory)
             now = directory.stat().st_mtime  # by the file system's clock
-            if replace_durably(path, memoryview(b"%s@%f" % (inode, now))):
+            if replace_durably(path, memoryview(b"%s@%f@%s" % (inode, now, volume_of(directory)))):
                 os.utime(path, (now, now))  # however long the write took
         elif not is_own and noted != IN_DOUBT:
             replace_durably(path, memoryview(IN_DOUBT))
@@ -87,7 +89,10 @@ def _noted_home(directory: Path) -> bytes | None:
     """None if an older Headrace wrote the directory."""
     with contextlib.suppress(FileNotFoundError):
         with (directory / HOME_FILE).open("rb") as file:
-            (home, _, written_at), changed_at = file.read().partition(b"@"), os.fstat(file.fileno()).st_mtime
+            (home, _, rest), changed_at = file.read().partition(b"@"), os.fstat(file.fileno()).st_mtime
+        written_at, _, volume = rest.partition(b"@")
+        if not is_on_volume(directory, volume):
+            return ELSEWHERE
         with contextlib.suppress(ValueError):
             if home == _inode(directory) and changed_at > float(written_at) + SLACK_S:
                 return IN_DOUBT  # a backup was copied over it, without its times

@@ -30,6 +30,7 @@ from headrace.core.messages.past import Label, StandsFor
 from headrace.core.privacy import make_private
 from headrace.core.run import Run
 from headrace.storage.space import PatientFile
+from headrace.storage.volumes import is_on_volume, volume_of
 
 PREFIX = struct.Struct("<IQ")
 MOST_FRAME_BYTES = 64 << 20
@@ -101,6 +102,7 @@ class Folder:
         self.place = SavePlace(
             os.fsencode(self.path.relative_to(self._home) if is_inside else self.path),
             int.from_bytes(run.key(f"saved samples/{_identity(self._home)}")[:7]),
+            volume_of(self._home),
         )
 
     def folders(self, save: SampleSave) -> list[Path]:
@@ -128,7 +130,8 @@ class Folder:
 
     def own_files(self, save: SampleSave) -> list[tuple[FileName, Path]]:
         """Those that no other run can be in need of."""
-        home, is_ours = self._home.resolve(), save.place and save.place.owner == self.place.owner
+        home, place = self._home.resolve(), save.place
+        is_ours = place and place.owner == self.place.owner and is_on_volume(home, place.volume)
         folders = [each for each in self.folders(save) if is_ours or each.resolve().is_relative_to(home)]
         return [(name, each / str(name)) for each in folders for name in names_in(each) if name.is_of(save)]
 

@@ -131,8 +131,8 @@ class RemoteReplica:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
         if version < self.furthest:  # I12: no snapshot takes a trainer back
             return None
-        retrained_at = run.assignment.joining.weights.retraining.version if run.assignment else 0
-        if version < retrained_at:  # I12: a snapshot that was fetched for an old trainer goes to no new one
+        restored_at, _ = run.assignment.recovery.restore if run.assignment else (0, 0)
+        if version < restored_at:  # I12: no snapshot from before a restore or new weights is loaded
             return None
         if version <= self.sent:
             return None

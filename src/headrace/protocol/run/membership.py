@@ -25,7 +25,7 @@ from random import Random
 from statistics import mode
 
 from headrace.core.config import Config
-from headrace.core.layout import Layout, Member, ModelSpec, arrange
+from headrace.core.layout import Layout, Member, ModelSpec, arrange, lend_relays
 from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Status
 from headrace.core.records import Joined, Lost, Phase
 from headrace.protocol.effects import Notice
@@ -41,6 +41,7 @@ STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more t
 READ_STATUSES_PER_S = 1600
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
+CUT_OFF_S = 2.0  # of a whole row's silence, in which the leader has called its members in vain
 REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
@@ -76,6 +77,7 @@ class StatusesHeard:
 class JoinAsked:
     join: StagerJoin
     needed: Container[int]
+    relays: Container[int] = ()  # those that answer the leader on links of their own
 
 
 @dataclass(slots=True)
@@ -276,8 +278,8 @@ class Membership:
                 return [Reported(news)]
             case LeaderTicked():
                 return self._admit(event.needed, now) + self._on_tick(event, now)
-            case JoinAsked(join, needed):
-                return self._on_join(join, needed, now)
+            case JoinAsked(join, needed, relays):
+                return self._on_join(join, needed, now) + self._lend_relays(join.member, relays, now)
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
                 self._overdue_at = self._staffed = None
@@ -402,6 +404,23 @@ class Membership:
                 self.woken[join.member.node] = stager
             return [*notices, RefuseJoin(Expelled(stager))]
         return []
+
+    def _lend_relays(self, caller: Member, relays: Container[int], now: float) -> list[MembershipEffect]:
+        """A row that is all silent, and yet calls by way of a standby, may be cut off from the leader alone.
+
+        It is given a relay that another row can spare, or it would be declared lost with its samples.
+        """
+        layout = self._commit_log.log_state.layout
+        if self._commit_log.log_state.closed or (self.is_large and now < self._admit_at):
+            return []
+        silent = (self.fallen_silent if self.is_large else self.silent)(now, CUT_OFF_S)
+        own = next((row for row in layout.groups if caller in row), None) if caller.id in silent else None
+        if not own or any(member.id not in silent for member in own):
+            return []
+        if (groups := lend_relays(layout.groups, silent, relays)) == layout.groups:
+            return []
+        self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
+        return [SetLayout(Layout(layout.epoch + 1, groups, layout.model)), FileSegment()]
 
     def _note_uncallable(self, member: Member) -> list[MembershipEffect]:
         """It lives and reaches us, and yet has had no assignment in all the time that it was a member."""

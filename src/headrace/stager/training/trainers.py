@@ -255,15 +255,17 @@ class Trainers(Receiver):
             self.step(session, ev.NoBatchLeft())
         for link, session in self.sessions.items():
             self._take_back_old_batches(link, session)
-            self._take_back_from_laggard(session)
+        self._take_back_from_laggards()
         self._step_all(ev.Ticked())
 
-    def _take_back_from_laggard(self, session: TrainerSession) -> None:
-        """So that they are handed over, and a drain need not wait for it to catch up."""
+    def _take_back_from_laggards(self) -> None:
+        """So that a neighbour or another node has their batches, and a drain need not wait for them."""
         view = self._view
-        is_laggard = view.assignment and view.me in view.assignment.samples.laggards
-        if is_laggard and session.replica.sent < view.version - 1:  # so each gradient has had its verdict
-            for batch in session.supply.batches.values():
+        if not (view.assignment and view.assignment.samples.last_samples):
+            return
+        behind = [each for each in self.sessions.values() if each.replica.version < view.version - 1]
+        if view.me in view.assignment.samples.laggards or any(each not in behind for each in self.active()):
+            for batch in (batch for session in behind for batch in session.supply.batches.values()):
                 if not batch.revoked:
                     batch.revoked = True
                     self._buffer.give_back(batch.draws)

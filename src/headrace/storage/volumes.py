@@ -1,0 +1,47 @@
+"""Tells a volume from its snapshot or clone, which has the same files, inodes and times, and often its id.
+
+Only the way in which it is mounted differs: from another device or server, or on another machine. Where
+that changes for the volume itself, it is taken for a copy, which is the safe mistake.
+"""
+
+import os
+from pathlib import Path
+
+import xxhash
+
+# One machine at a time mounts these. Any other kind may be shared.
+LOCAL_KINDS = {b"btrfs", b"ext2", b"ext3", b"ext4", b"f2fs", b"xfs", b"zfs"}
+
+
+def volume_of(directory: Path) -> bytes:
+    """Digests of what is mounted there and, if that is local, of this boot and of this machine's names."""
+    kind, source = _mount_of(directory)
+    parts = [source]
+    if kind in LOCAL_KINDS:
+        parts = [
+            b"%s %d" % (source, os.statvfs(directory).f_fsid),
+            _read("/proc/sys/kernel/random/boot_id"),
+            _read("/etc/machine-id") + os.fsencode(os.uname().nodename),
+        ]
+    return "/".join(map(xxhash.xxh3_64_hexdigest, parts)).encode()
+
+
+def is_on_volume(directory: Path, noted: bytes) -> bool:
+    """A reboot keeps a machine's names, and a container its boot. Earlier releases noted nothing."""
+    (source, *machine), (here, *this_machine) = noted.split(b"/"), volume_of(directory).split(b"/")
+    return not noted or (source == here and not (machine and set(machine).isdisjoint(this_machine)))
+
+
+def _mount_of(directory: Path) -> tuple[bytes, bytes]:
+    """The kind and the source of the uppermost mount that it lies in."""
+    path, found = directory.resolve(), {}
+    for line in _read("/proc/self/mountinfo").splitlines():
+        mount, _, volume = line.partition(b" - ")
+        kind, source, *_ = volume.split(b" ")
+        point = mount.split(b" ")[4].decode("unicode_escape").encode("latin-1")
+        found[Path(os.fsdecode(point))] = kind, source
+    return next((found[each] for each in (path, *path.parents) if each in found), (b"", b""))
+
+
+def _read(path: str) -> bytes:
+    return Path(path).read_bytes() if os.access(path, os.R_OK) else b""
