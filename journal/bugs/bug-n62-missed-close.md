@@ -22,3 +22,12 @@ Repeating the test also showed that a stager which came before its only keeper n
 **Cost.** Up to eight of a keeper's sockets, and one of such a stager's.
 
 **Tests.** `test_a_stager_with_no_disk_in_common...` in `tests/system/test_missed_end.py`. Two scripts in `tests/known/admitted` show the rest.
+
+## A keeper that sees the others' directories
+
+**Fix.** One that was started by hand looks at them every second. If they show a close that was not there at its start, and no other keeper holds its lock, it exits with 3, since its copy is not whole.
+The close at its start must not count, or a keeper that came first for a resume would leave. On separate disks it still waits, as its copy may be needed.
+
+**Test.** `test_a_keeper_ends_once_the_disks_show...` in `tests/ledger/test_old_disks.py`. With real processes and a cut, the keeper now exited, where it had waited.
+
+**Wrong guess.** That the known script showed this. Its keeper was only paused, found the news on its links, and would have exited after the script's 10 s. It now restarts the keeper.

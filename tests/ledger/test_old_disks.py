@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -10,8 +11,10 @@ import pytest
 
 import headrace
 from headrace.client import client
+from headrace.client.close_detector import last_close
+from headrace.core.errors import INCOMPLETE
 from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import Run, settle
+from headrace.core.run import Run, locked, settle
 from headrace.keeper import service
 from headrace.launch.move import move_keepers, note_begun
 from headrace.launch.rundir import create_run, free_keepers
@@ -184,3 +187,21 @@ def test_a_move_that_changes_only_ports_leaves_a_copy_behind_too(tmp_path):
     shutil.copy(moved / "run.toml", former)
     with pytest.raises(headrace.HeadraceError, match="since `headrace move`"):
         headrace.Ledger.open(former)
+
+
+@pytest.mark.parametrize("but", [None, "it knows", "it came later", "another is up"])
+def test_a_keeper_ends_once_the_disks_show_that_the_others_closed_and_left_without_it(run, but):
+    looks = []
+    world = SimpleNamespace(
+        in_thread=lambda work, done: done(work()), after=lambda _, look: looks.append(look)
+    )
+    keeper = SimpleNamespace(pointer=CommitPointer())
+    if but == "it came later":
+        closed_on(run, 0, 1)
+    service._exit_after_a_missed_close(run, 2, world, keeper, last_close(run))
+    closed = closed_on(run, 0, 1).pointer() if but != "it came later" else None
+    keeper.pointer = closed if but == "it knows" else keeper.pointer
+    with locked(run.keeper_lock(0 if but == "another is up" else 2), ""):
+        with nullcontext() if but else pytest.raises(SystemExit, match=str(INCOMPLETE)):
+            looks.pop()()
+        assert len(looks) == bool(but)

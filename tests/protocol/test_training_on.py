@@ -9,7 +9,7 @@ from headrace.core.records import Phase, TrainOn
 from headrace.core.run import Run
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.overview import compose
-from tests.protocol.script import story
+from tests.protocol.script import KEEPERS, story
 
 pytestmark = pytest.mark.long
 
@@ -158,3 +158,36 @@ def test_training_on_that_was_cut_is_owed_until_a_new_sample_is_saved(new_sample
         resume(simulates=False)
         run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
         assert closes_as_cut() is (new_samples != "saved")
+
+
+@pytest.mark.parametrize(
+    ("fault", "for_s", "is_whole", "is_cut"),
+    [
+        ("cut", 45, True, False),
+        ("cut", 100, False, True),
+        ("kill", 45, False, True),
+        ("leave", 45, False, False),
+    ],
+)
+def test_training_on_outlasts_an_outage_or_is_cut_unless_its_trainers_left(fault, for_s, is_whole, is_cut):
+    with story(homes=(0, 1), checkpoint_every_s=1.0, lost_after_s=120.0) as run:
+        run.train(20)
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(patience_s=None, train_on=TrainOn(versions=VERSIONS))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from, 20)
+        began = run.version
+        run.train(30)
+        for n in 0, 1:
+            if fault == "cut":
+                run.cut(f"node-{n}", list(KEEPERS))
+            else:
+                getattr(run, fault)(f"trainer-{n}")
+        run.wait(for_s)
+        run.site.network.cuts.clear()
+        run.site.network.retry(within_s=0.0)
+        if fault == "kill":
+            run.start("trainer-0", "trainer-1")
+        run.until("it has closed", lambda: run.pointer.attendance, 60)
+        assert (run.version >= began + VERSIONS) is is_whole
+        assert FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut is is_cut

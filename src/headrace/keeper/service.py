@@ -12,12 +12,13 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from headrace.client.close_detector import last_close
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
-from headrace.core.records import CommitPointer
-from headrace.core.run import PinnedRun, Run, check_settled, locked, node_name, settle
+from headrace.core.records import CommitPointer, FileRef
+from headrace.core.run import PinnedRun, Run, check_settled, is_held, locked, node_name, settle
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
@@ -45,6 +46,10 @@ from headrace.transport.logs import start_logging
 MAX_LINKS = FANOUT + 24
 LOOK_EVERY_S = 1.0
 REPLACED = "{} was replaced under this keeper: start it again to use the new one."
+MISSED_THE_CLOSE = (
+    "The run closed while this keeper was out of touch, so the copy in {} is not whole: start all the "
+    "keepers together."
+)
 OWN_DRAW = (
     "This run keeps the held-out steps of the release that began it. On each machine that sees no keeper's "
     'directory, run.toml needs held_out_draw = "%s" under [training].'
@@ -128,6 +133,8 @@ def _serve(
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
+    if hold is None:  # a launcher ends its own
+        _exit_after_a_missed_close(run, index, world, keeper, last_close(run))
     _vouch_while_current(own, world, keeper)
     ask_to_be_spared(world, keeper.stays_for_a_reader)
     member.heed_witnesses(keeper.lacking_commit)
@@ -211,6 +218,31 @@ def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Kee
         if not os.path.exists(note := lock.with_name(POINTER_FILE)):
             replace_durably(note, memoryview(keeper.pointer.to_json()))
         sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
+
+    world.in_thread(look, looked)
+
+
+def _exit_after_a_missed_close(
+    run: Run, index: int, world: RealHost, keeper: Keeper, earlier: FileRef | None
+) -> None:
+    """Once the other keepers have closed the run and gone, only their directories can tell this one.
+
+    It stays for the `earlier` close, which was there as it started, since it may be needed for a resume.
+    """
+
+    def look() -> FileRef | None:
+        others = (run.keeper_lock(each) for each in range(len(run.config.run.keepers)) if each != index)
+        return (
+            close
+            if (close := last_close(run)) and close != earlier and not any(map(is_held, others))
+            else None
+        )
+
+    def looked(close: FileRef | None) -> None:
+        if close and keeper.pointer.close is None:
+            print(MISSED_THE_CLOSE.format(run.keeper_directory(index)), file=sys.stderr)
+            sys.exit(INCOMPLETE)
+        world.after(LOOK_EVERY_S, lambda: _exit_after_a_missed_close(run, index, world, keeper, earlier))
 
     world.in_thread(look, looked)
 

@@ -188,7 +188,7 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
-    is_training_on_cut: bool = False  # it ended as no reservoir had a sample left, or it made no version
+    is_training_on_cut: bool = False  # it ended as no reservoir had a sample left, or no trainer went on
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain

@@ -115,7 +115,8 @@ class Shutdown:
         self._asked_at, self._drain = now, Drain(config)
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
-        self._cut_off_at = now  # when the drain last waited for samples that are out of reach
+        self._cut_off_at = now  # when it last waited for samples or for a node that is out of reach
+        self._left_at = -1  # the latest version with which a trainer has asked to leave
         self._held_at = math.inf  # the last heartbeat at which a fresh sample may have been left
         self._empty_heartbeats = 0.0  # in a row, at which no stager had an unseen sample
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
@@ -238,8 +239,10 @@ class Shutdown:
         drained = self._has_drained(progress, now) or self._is_past_deadline(now)
         if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
             self._awaited_at = now.awake
-        if self.waiting_for:
+        if self.waiting_for or self._absences.awaited:
             self._cut_off_at = now.awake
+        if self.phase is ShutdownPhase.TRAINING_ON:
+            self._left_at = max([self._left_at, *(each.node.leaving for each in self._rounds.statuses())])
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
@@ -305,9 +308,10 @@ class Shutdown:
         return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.samples.seen for s in statuses)
 
     def _give_up_training_on(self) -> list[ShutdownEffect]:
-        """It fails the run, unless it has made some versions and it is the trainers that have stopped."""
+        """It fails the run, unless it has made some versions and its last trainer chose to leave."""
         self.phase, self._given_up_after = ShutdownPhase.SAVING, self._log_state.restore
-        if self._has_trained_on() and not self._has_nothing_left():
+        has_left = self._left_at >= self._commit_log.version
+        if has_left and self._has_trained_on() and not self._has_nothing_left():
             return []
         return [
             Notice(logging.ERROR, "Training on was cut short, for lack of samples or of trainers"),
