@@ -21,19 +21,30 @@ def simulate(first):
             out.put(step, x=names[:, None], rows=rows, mark=np.tile(np.frombuffer(MARK, "u1"), (COUNT, 1)))
 
 
+def simulate_pairs(first):
+    with headrace.Producer() as out:
+        out.declare("pairs", target_after=2 if first else 1, match="@row")
+        for step in range(first, first + STEPS):
+            for kind in "pairs", "probes":
+                out.put(step, kind=kind, x=np.full((COUNT, 1), float(step)))
+
+
 def train(_):
     import torch
 
+    def x_of(batch):
+        return torch.cat([samples["x"] for samples in batch.kinds.values()])
+
     model = torch.nn.Linear(1, 1, dtype=torch.float64)
     optimizer = torch.optim.SGD(model.parameters(), 1e-6)
-    trainer = headrace.Trainer(model, optimizer, evaluate=lambda batch: batch["x"].mean())
+    trainer = headrace.Trainer(model, optimizer, evaluate=lambda batch: x_of(batch).mean())
     for batch in trainer.batches(8):
-        (loss := model(batch["x"]).mean()).backward()
+        (loss := model(x_of(batch)).mean()).backward()
         trainer.step(loss)
 
 
-def commands(number):
-    roles = {"simulation": "simulate", "training": "train"}
+def commands(number, simulation="simulate"):
+    roles = {"simulation": simulation, "training": "train"}
     return {role: [sys.executable, __file__, name, str(number * STEPS)] for role, name in roles.items()}
 
 
@@ -121,5 +132,16 @@ def test_saved_samples_claim_no_step_of_which_a_member_is_forgotten(tmp_path):
         assert not any(first <= step <= last for step in lost[held_out] for first, last in saved.steps)
 
 
+def test_saved_samples_claim_no_step_whose_pairs_are_left_out(tmp_path):
+    for number in 0, 1:
+        with headrace.LocalRun(run := tmp_path / "run", **commands(number, "pairs")) as launch:
+            launch.wait(120)
+            assert not launch.failures()
+    assert headrace.SavedSamples(run, kind="probes").steps == ((0, 2 * STEPS - 1),)
+    assert headrace.SavedSamples(run, kind="pairs").steps == ((STEPS, 2 * STEPS - 1),)
+    with pytest.warns(match="Outdated pairs"):
+        assert headrace.SavedSamples(run).steps == ((STEPS, 2 * STEPS - 1),)
+
+
 if __name__ == "__main__":
-    {"simulate": simulate, "train": train}[sys.argv[1]](int(sys.argv[2]))
+    {"simulate": simulate, "pairs": simulate_pairs, "train": train}[sys.argv[1]](int(sys.argv[2]))

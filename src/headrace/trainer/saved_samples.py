@@ -37,6 +37,9 @@ class SavedSpan(NamedTuple):
     nbytes: int
     job: int
 
+    def is_of(self, kind: str | None) -> bool:
+        return kind in (None, self.label.span.put.kind)
+
 
 class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
     """What the stagers saved at the run's last close: a fair draw from the stream, for work offline.
@@ -56,8 +59,8 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
 
     Attributes:
         steps (tuple[tuple[int, int], ...]): The first and last step of each stretch that it is drawn from.
-            Steps of which an ensemble has lost some members are left out, with a warning, though the other
-            members' samples are items.
+            Steps of which an ensemble has lost some members, or whose pairs or halos have since been declared
+            otherwise, are left out, with a warning if their other samples are items.
     """
 
     def __init__(
@@ -79,17 +82,23 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         # What was saved of an era stands for all of it, each sample by its worth.
         self._eras = eras
         self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
-        saved = _with_the_latest_meaning(saved)
+        saved, outdated = _split_by_meaning(saved)
+        partial = {place_of(eras, each.label.era) for each in outdated if each.is_of(kind)}
         own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on
         for each in saved:
             at, step = place_of(eras, each.label.era), each.label.span.put.step
-            own[at] = spanning(own.get(at), (step, step)) if held_out else eras[at].steps
+            if at not in partial:  # what is left of such an era is no fair draw from it
+                own[at] = spanning(own.get(at), (step, step)) if held_out else eras[at].steps
         self.steps = stretches((at in own, own.get(at)) for at, era in enumerate(eras) if era.samples[use])
         lost = [era.steps for at, era in enumerate(eras) if era.samples[use] and at not in own]
         if run.config.simulation.ranks_per_member and (whole := without(self.steps, lost)) != self.steps:
             self.steps = whole
             warn("Some members' samples were lost: those outside `steps` are no fair draw.", stacklevel=2)
-        self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
+        self._saved = [each for each in saved if each.is_of(kind)]
+        if any(place_of(eras, each.label.era) in partial for each in self._saved):
+            warn(
+                "Outdated pairs or halos are left out: those outside `steps` are no fair draw.", stacklevel=2
+            )
         self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
         if saved and not self._saved:
             kinds = sorted({each.label.span.put.kind for each in saved})
@@ -122,15 +131,16 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         return item
 
 
-def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
+def _split_by_meaning(saved: list[SavedSpan]) -> tuple[list[SavedSpan], list[SavedSpan]]:
+    """Those with their kind's latest meaning, and the outdated ones."""
     meanings, shapes = Meanings(), [(each.label.span.put.kind, each.schema) for each in saved]
     for each, shape in zip(saved, shapes, strict=True):
         meanings.note_saved(shape, each.job)
-    return [
-        each
-        for each, shape in zip(saved, shapes, strict=True)
-        if is_unstated(each.schema, each.label.load) or not meanings.is_outdated(shape)
-    ]
+    latest, outdated = list[SavedSpan](), list[SavedSpan]()
+    for each, shape in zip(saved, shapes, strict=True):
+        is_outdated = not is_unstated(each.schema, each.label.load) and meanings.is_outdated(shape)
+        (outdated if is_outdated else latest).append(each)
+    return latest, outdated
 
 
 def _files(run: Run, folder: Folder) -> list[tuple[FileName, Path]]:
