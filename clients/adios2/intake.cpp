@@ -310,6 +310,7 @@ void Intake::follow(int64_t step) {
     places.clear();
     local_rows = 0;
     parts.begin_step();
+    is_in_step = false;
     latest_step = step;
 }
 
@@ -406,6 +407,7 @@ void Intake::note_empty(const Frame &frame) {
 }
 
 void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again) {
+    is_in_step = is_in_step || has_puts(kind, frame);
     if (!kind.target_after) return;
     if (is_again) begin_again();
     if (!is_again && !has_puts(kind, frame)) return;

@@ -46,6 +46,8 @@ class Intake {
     // Whether the step has had a frame before, which this one replaces and does not only add to.
     bool is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes);
 
+    bool is_in_step = false; // whether the latest step has had a Put of the kind
+
     // For a frame with no array. Other ranks may be doing the step again.
     void note_empty(const Frame &frame);
 

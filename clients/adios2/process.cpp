@@ -138,8 +138,10 @@ void Process::follow(const Settings &settings, int64_t step) {
 
 void Process::put_nothing(const Frame &frame, int64_t step) {
     follow(frame.settings, step);
-    // With several kinds, other ranks may be writing another of them.
-    if (frame.settings.kinds.size() == 1) intakes[frame.settings.kinds[0].name].note_empty(frame);
+    const auto &kinds = frame.settings.kinds;
+    // Other ranks may be writing a kind that this step has not had yet.
+    if (std::all_of(kinds.begin(), kinds.end(), [&](const Kind &kind) { return intakes[kind.name].is_in_step; }))
+        for (const Kind &kind : kinds) intakes[kind.name].note_empty(frame);
 }
 
 void Process::note_attributes(const Frame &frame) {

@@ -17,3 +17,7 @@
 **What is left.** A rank that is killed with no launcher has no holder, nor has a C rank that closes there from a handler. Slurm ends a holder with its step.
 
 **Test.** `tests/producer/test_holder.py` and `test_what_was_put_in_a_ring_of_another_version_is_counted`, for Python and C.
+
+**A ring from before a resume** was thrown away in no count. Its puts are now counted as those of another version are, as `ring_full` (`test_a_ring_from_before_a_resume_does_not_end_the_new_stream`). Its ending is still not written, since that would pass for the new start's, so its range stays open.
+
+**Bug 8039 is this fix's price.** The ring of a killed rank is either kept, or lost with its samples (3020). The launcher's guard ends holders even if the launcher is killed, so one lasts only while a live launcher has no feeder on the node.

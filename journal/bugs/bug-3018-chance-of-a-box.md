@@ -17,3 +17,5 @@
 **A pace that recovers,** as a tester found. If the puts with a turn took under half of what was planned, all needs were forgotten, so the next step kept its first boxes at a chance of 1. Now the guesses shrink by as much as those puts did.
 The test, `test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so`, is of Python's planner alone. With under eight turns in a step there is too little to go by, and the plan is still forgotten.
 A first form of that test also slowed the pace fourfold. Three steps later, nothing from the last third of the boxes was kept. That was not traced.
+
+**Under eight turns.** The plan is now kept there too: the guesses shrink to the mean need of those that had a turn. To scale by the ratio of those few would leave one wild guess, as from a pause, in force for many steps. The tests are `test_a_rank_that_had_time_for_few_boxes_claims_no_certainty_as_its_pace_recovers` and, for C, `test_after_steps_with_time_for_few_boxes_the_first_are_not_certain`.

@@ -21,3 +21,5 @@
 **The third round, with bug 4018.** Testers found attempts that were still missed: global rows that had moved, and a first step with an IO for each file. Now an IO that comes again in a step begins an attempt wherever its blocks lie. So does one that comes with no array, if it has one kind, writes the same single values, and does not end every step so. (Without the second condition, a tester's file of scalars cost every pair.) If the second step shows that each file has an IO, and two of the first step's differ only in digits, that step gets no targets. An IO that has written twice has no successor, so a new one beside it is a new part. The test is `test_a_step_that_is_done_again_leaves_the_first_attempt_no_target`.
 
 These are guesses from what one rank sees, and some cases look alike. An IO of several kinds that comes again with no array is still taken for a part. A late IO still costs one step's pairs if its local rows are matched by id, and is taken for a successor if it comes before one that has written only once.
+
+**An IO of several kinds.** It was spared because other ranks might be writing another of its kinds. That cannot be once this rank has had all of them in the step, so then its empty frame begins an attempt too (`test_an_io_that_comes_again_with_nothing_begins_an_attempt_if_all_its_kinds_have_come`). Where the rank lacks a kind, two programs make the same calls on it: one whose other ranks now write that kind, and one whose other ranks do the step again. Only to wait for those ranks would tell, which the plugin must not do. To take it for an attempt always would cost the sound program its pairs.

@@ -19,3 +19,9 @@
 **Test.** `test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_attempt`, for Python and C.
 
 **What the first fix broke,** as independent testing found. Its 16 probes were evenly spaced, and in a lattice of 64 by 64 all fell in the ghost column. So a sound box was dropped in every step. They now lie at random, and 512 must confirm them.
+
+**A second attempt that is shed.** Its ids never reach the feeder, but its size does. A step that was done again has about twice the rows of its target, which is whole or no target at all. So a step with a shed or merely counted put, and over 1.5 times its target's bytes, is `no_target` (`test_a_later_put_that_is_shed_may_be_another_attempt`). That costs the pairs of a step that is shed in part just as a third of the rank's particles leave.
+
+Two exact rules were weighed. To drop every pair that a shed put follows would cost nearly all pairs of a rank with many boxes in an overload. To have the rank copy all later puts of such a step needs room for two whole steps, where one and a part do now, so a small ring would keep no pair.
+
+Still missed: particles that grow by a third before the target, and a feeder's heir, which does not read the shed put again.

@@ -13,3 +13,5 @@
 **What is left.** The plugin cannot see that a member raised and its driver went on, so that member is `finished`. A bridge is another process, and never sees a writer's variables.
 
 **Test.** `test_a_driver_runs_one_member_after_another_in_one_process`.
+
+**Why that stays.** A member whose exception is caught makes the same calls into ADIOS2 as one that ends well, since a `with` block or a destructor closes its files either way, and the process's status is 0. And SST carries nothing of a writer's environment: a stream that is opened again for the next member is the same as one for the next phase. In both cases the program would have to say more than it does, which is a new interface and no fix.

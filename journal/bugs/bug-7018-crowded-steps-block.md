@@ -13,3 +13,5 @@
 **What is left.** N77 and N78. Every put is checked and counted, which takes some time, so enough of them pass any bound.
 
 **Test.** `test_a_first_step_holds_time_back_to_count_its_later_boxes` and `test_a_put_that_is_only_counted_goes_the_short_way_whatever_its_types`.
+
+**C again, on a busy machine:** 509 to 540 ms. The guess was that too little is held back. But the first 500 boxes take 350 ms before anything shows that 39,500 follow, and each of those then took 2.7 µs, mostly to check and sort its 16 fields. C now checks each outline of fields once among the puts that are only counted, as Python does, and such a put takes 0.65 µs. It costs 6 kB for each kind. `test_puts_that_are_only_counted_are_told_apart_by_their_names_and_shapes` guards the checks; the time is only in the script. Ragged fields, and more shapes than its 256 places hold, still go the long way.

@@ -54,6 +54,32 @@ def test_two_bridges_read_a_second_stream_and_end_as_its_writer_does(rig, reques
     }
 
 
+def test_a_bridge_that_is_restarted_in_a_later_stream_counts_as_the_first_does(rig, request):
+    world = World(rig.root)
+    request.addfinalizer(world.close)
+    world.feeder()
+    go = rig.root / "go"
+    waiting = f"range(2):\n    while phase and not os.path.exists({str(go)!r}): time.sleep(0.05)"
+    source = "import os, time" + TWO_PHASES.replace("range(2):", waiting)
+    writer = [sys.executable, "-c", source, str(rig.root / "stream"), json.dumps(LOOPBACK), "0"]
+    command = [*rig.bridge("[kinds.k]"), "--writer", shlex.join(writer), "--ranks=2", "--run", rig.root]
+
+    def start(rank):
+        world.processes.append(
+            subprocess.Popen([*command, "--node=node", f"--rank={rank}"], env=os.environ | ENV)
+        )
+        return world.processes[-1]
+
+    _, second = start(0), start(1)
+    world.until(lambda: world.keeper.counts["staged"] == 2 and not (rig.root / "stream.sst").exists())
+    second.kill()
+    start(1)
+    go.touch()
+    world.until(lambda: world.keeper.counts["staged"] == 4)
+    puts = [block.span.put for stager in world.stagers for block, _ in stager.blocks]
+    assert sorted((put.rank, put.step) for put in puts) == [(0, 0), (0, 1), (1, 0), (1, 1)]
+
+
 STREAM_EACH = """
 import json, sys
 sys.modules["torch"] = None
@@ -106,6 +132,15 @@ def test_a_bridge_that_has_missed_a_whole_stream_has_not_finished(bridges):
     first.tell(has_finished=True)
     with pytest.raises(HeadraceError, match="never joined"):
         other.has_finished()
+
+
+def test_a_bridge_learns_how_many_steps_came_before_its_stream(bridges):
+    first, other = bridges
+    first.closed(5)
+    first.joined(8)
+    first.closed(9)
+    first.tell()
+    assert [other.steps_before(stream) for stream in (7, 8, 9)] == [0, 5, 9]
 
 
 def test_a_first_bridge_that_is_silent_is_not_waited_for_for_ever(bridges, monkeypatch):

@@ -221,6 +221,15 @@ def test_a_step_that_is_done_again_leaves_the_first_attempt_no_target(rig, outpu
     assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
 
 
+@pytest.mark.parametrize(("first", "pairs"), [("put b 1 0", [(21, 22)]), ("", [(0, 21), (21, 22)])])
+def test_an_io_that_comes_again_with_nothing_begins_an_attempt_if_all_its_kinds_have_come(rig, first, pairs):
+    own = {"step": "n", "kinds.k.take": "a", "kinds.k.target_after": "1"}
+    other = {"kinds.other.take": "b", "kinds.other.tile": "1, 1024", "kinds.other.optional": "true"}
+    outputs = [f"0 put a 1 0 {first}", "0", "1 put a 1 21", "2 put a 1 22"]
+    run_ios(rig, {"output": ROW | own | other}, " ".join(f"begin integer n {one} end" for one in outputs), "")
+    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+
+
 def test_a_scalar_holds_in_the_kinds_other_ios_unless_they_write_their_own(rig):
     ios = dict.fromkeys(["output", "b", "c"], ROW | {"step": "n", "kinds.k.scalars": "t"})
     scalars = {("output", 0): "scalar t 5", ("output", 1): "scalar t 6", ("c", 0): "scalar t 9"}

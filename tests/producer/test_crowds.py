@@ -73,6 +73,18 @@ def test_a_put_that_is_only_counted_is_still_checked(world):
     assert out.put(0, "k", x=x, origin=(6000,)).first == 6000
 
 
+@each_client
+def test_puts_that_are_only_counted_are_told_apart_by_their_names_and_shapes(world):
+    out = world.producer()
+    out.declare("k", tile=(2,))
+    sizes = [2 + n % 600 for n in range(MOST_PUTS + 2000)]
+    assert [out.put(0, "k", x=np.zeros(size)).offered for size in sizes] == [-(-size // 2) for size in sizes]
+    for wrong in {"y": np.zeros(2)}, {"x": np.zeros((2, 1))}, {"x": np.zeros(1)}, {"x": np.zeros(2, "i8")}:
+        for _ in range(2):
+            with pytest.raises(ValueError, match=r"Keep the fields|at least as large"):
+                out.put(0, "k", **wrong)
+
+
 def test_later_steps_hold_time_back_for_counting_and_still_keep_some_boxes():
     rank, tick = costed_rank(0.5e-6)
     with at_each_call(tick):

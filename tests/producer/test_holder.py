@@ -7,7 +7,7 @@ import select
 import numpy as np
 import pytest
 
-from headrace.core.records import Offered, RankClosed
+from headrace.core.records import Offered, RankClosed, Unrecorded
 from headrace.ring.handover import HELD, list_signs
 from headrace.ring.holder import find_held_rings
 from tests.producer.rig import each_client
@@ -97,6 +97,7 @@ def test_a_ring_from_before_a_resume_does_not_end_the_new_stream(world):
         out.put(0, x=X)
         world.until(lambda: world.keeper.of(Offered))
         assert {seen.rank for seen in world.keeper.sightings} == {1}
+    assert [(row.rank, row.samples) for row in world.keeper.of(Unrecorded)] == [(0, len(X))]
 
 
 def test_a_holder_has_none_of_the_simulations_descriptors(world):

@@ -229,6 +229,21 @@ def test_a_pace_that_varies_does_not_cost_the_last_boxes():
     assert kept[-50:].sum() > 0.85 * kept[:50].sum()
 
 
+@pytest.mark.parametrize(("slow_s", "quick_s"), [(0.08, 0.002), (0.15, 0.08), (0.5, 0.002)])
+def test_a_rank_that_had_time_for_few_boxes_claims_no_certainty_as_its_pace_recovers(slow_s, quick_s):
+    budget, random = TimeBudget(0.4), Random(0)
+    for step in range(8):
+        need_s, odds = slow_s if step < 3 else quick_s, []
+        for box in range(600):
+            budget.note_whole(series := f"{box} mesh")
+            if has_time := budget.allowance_s(series) >= need_s:
+                odds.append(budget.odds(series, None))
+            budget.spent_s += has_time * need_s
+            budget.note_need(series, has_time * need_s, 1.0 if has_time else None, 1 << 20)
+        assert step < 4 or (odds and max(odds) < 0.5)
+        budget = budget.next_step(random, 0.0, step + 1, set())
+
+
 def test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so():
     budget, random = TimeBudget(0.4), Random(0)
     for step in range(10):

@@ -132,6 +132,20 @@ def test_the_keep_rate_breaks_no_window_whose_box_has_become_empty(world):
     assert [put.step for put, _ in play(out, drain, 5, puts)[0]] == [0]
 
 
+def test_after_steps_with_time_for_few_boxes_the_first_are_not_certain(make_rank, client):
+    if client != "c":
+        pytest.skip("its clock does not go by the bytes: test_late.py has this case")
+    out, drain = make_rank("deadline_ms = 60\nring_mb = 500")
+    out.declare("mesh", tile=(1 << 16,))
+    # A copy reads the clock by its runs of bytes, so the first takes long though it is small.
+    slow, quick = (np.ones((1 << 16, 32), "u1")[:, ::stride][:, :12] for stride in (2, 1))
+    sent, _ = play(
+        out, drain, 7, lambda s: [("mesh", box, {"x": quick if s > 3 else slow}) for box in range(120)]
+    )
+    later = [chance for put, chance in sent if put.step > 4]
+    assert later and max(later) < 1
+
+
 def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
     out, drain = make_rank("")
     out.declare("mesh", **TILES)
@@ -157,6 +171,16 @@ def test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_at
     by_step = [[("ions", 0, {"id": np.array(box)}) for box in boxes], *2 * [[("ions", 0, LIGHT)]]]
     sent, _ = play(out, drain, 3, by_step.__getitem__)
     assert sorted(put.first for put, _ in sent if not put.step) == paired
+
+
+@pytest.mark.parametrize(("later", "is_paired"), [(range(8), False), (range(8, 16), True)])
+def test_a_later_put_that_is_shed_may_be_another_attempt(world, later, is_paired):
+    out, drain = drained(world)
+    out.declare("ions", **BY_ID)
+    for step, keep_rate, ids in (0, 1, range(8)), (0, 0, later), (1, 1, range(later.stop)), (2, 1, range(8)):
+        drain.source.steer(keep_rate, False)
+        out.put(step, "ions", id=np.array(ids))
+    assert any(not block.span.put.step for block in drain.blocks()) == is_paired
 
 
 @pytest.mark.parametrize("plain_boxes", [0, 10])

@@ -51,7 +51,11 @@ static double owed_s(const Budget *budget, const Series *series) {
 
 static double discount_of_guesses(const Budget *budget) {
     if (!budget->starved || budget->spent_s >= budget->deadline_s / 2) return 0;
-    if (!budget->turns || budget->timed < FEW_PUTS) return 1;
+    if (!budget->turns || !budget->timed) return 1;
+    if (budget->timed < FEW_PUTS) {
+        double alike_s = budget->timed_s / budget->timed * (budget->puts - budget->timed);
+        return 1 - alike_s / MAX(alike_s, budget->needed_s - budget->timed_s);
+    }
     return 2 * budget->timed_s < budget->timed_owed_s ? 1 - budget->timed_s / budget->timed_owed_s : 0;
 }
 

@@ -2,6 +2,7 @@
 
 #include <stdlib.h>
 #include <string.h>
+#include <xxhash.h>
 
 #include "status.h"
 #include "stopwatch.h"
@@ -127,6 +128,18 @@ headrace_status hr_check_fields(Fields *fields, const headrace_field *given, int
             return hr_fail(HEADRACE_BAD_ARGUMENT, "Give each field a name of its own: two are `%s`.",
                            list[i].given.name);
     return HEADRACE_OK;
+}
+
+uint64_t hr_outline_hash(const headrace_field *given, int count) {
+    uint64_t hash = 0;
+    for (int i = 0; given && i < count; i++) {
+        const headrace_field *one = &given[i];
+        if (!one->name || !one->dtype || one->offsets || one->ndim < 0 || one->ndim > HEADRACE_MAX_AXES) return 0;
+        hash = XXH3_64bits_withSeed(one->name, strlen(one->name), hash + 2 * (uint64_t)one->ndim + !one->data);
+        hash = XXH3_64bits_withSeed(one->dtype, strlen(one->dtype), hash);
+        hash = XXH3_64bits_withSeed(one->shape, (size_t)MAX(1, one->ndim) * sizeof *one->shape, hash);
+    }
+    return hash;
 }
 
 void hr_set_scalars_aside(Fields *fields) {

@@ -24,6 +24,9 @@ typedef struct {
  * copied. */
 headrace_status hr_check_fields(Fields *fields, const headrace_field *given, int count, double stop_at);
 
+/* Of all that the checks go by. 0 if that is more than the description, as with offsets, or cannot be read. */
+uint64_t hr_outline_hash(const headrace_field *given, int count);
+
 /* For arrays that are cut: leaves only them in `list`. */
 void hr_set_scalars_aside(Fields *fields);
 

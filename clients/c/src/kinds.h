@@ -69,6 +69,13 @@ typedef struct {
     int asked_now, won_now, steps_left;
 } Luck;
 
+/* What the checks found for a put's fields, as in producer/outline.py. */
+typedef struct {
+    uint64_t hash;
+    int64_t samples, bytes;
+} Outline;
+enum { OUTLINES = 256 };
+
 typedef struct Kind {
     struct Kind *next, *next_in_bucket;
     char name[MAX_NAME_BYTES + 1];
@@ -87,6 +94,7 @@ typedef struct Kind {
     int64_t series_count;
     Series **series;
     SeenBoxes boxes;
+    Outline outlines[OUTLINES]; /* by their hashes */
 } Kind;
 
 enum { BUCKETS = 2 * MAX_KINDS };

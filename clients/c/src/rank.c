@@ -40,6 +40,16 @@ static headrace_status find_box(Put *put, int64_t given) {
                    put->kind->name, put->entry.step);
 }
 
+static headrace_status check_arrays(Rank *rank, Put *put, bool is_named, const headrace_field *given, int count) {
+    const Kind *kind = put->kind;
+    const headrace_declaration *declared = &kind->declared;
+    TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
+    if (!is_named && !kind->schema && !hr_cut_axes(declared) && !declared->attributes)
+        TRY(hr_check_unnamed(&rank->kinds, &put->fields));
+    if (hr_cut_axes(declared)) return hr_count_pieces(&put->fields, declared, &put->entry.samples);
+    return hr_count_samples(&put->fields, &put->entry.samples);
+}
+
 static headrace_status check(Rank *rank, Put *put, const char *name, const headrace_field *given, int count) {
     int64_t step = put->entry.step;
     if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
@@ -60,20 +70,24 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     put->budget->excused_s += rank->gathering.excused_s;
     put->began = rank->stopwatch.since - rank->stopwatch.excused_s;
     put->stop_at = rank->gathering.is_late ? 0 : put->began + hr_allowance_s(put->budget, series);
-    TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
+    /* Any number of puts may only be counted, so those of one outline are checked once. */
+    bool is_counted = !put->is_first && hr_is_full(&rank->crowds) && !rank->gathering.is_late;
+    uint64_t hash = is_counted ? hr_outline_hash(given, count) : 0;
+    Outline *outline = &kind->outlines[hash % OUTLINES];
+    bool is_known = hash && outline->hash == hash;
+    if (is_known) put->entry.samples = outline->samples, put->fields.bytes = outline->bytes;
+    else TRY(check_arrays(rank, put, name, given, count));
     const headrace_declaration *declared = &kind->declared;
-    if (!name && !kind->schema && !hr_cut_axes(declared) && !declared->attributes)
-        TRY(hr_check_unnamed(&rank->kinds, &put->fields));
     if (put->origin) TRY(hr_check_origin(declared, put->origin, put->origin_axes));
     else put->origin = declared->origin;
-    if (hr_cut_axes(declared)) TRY(hr_count_pieces(&put->fields, declared, &put->entry.samples));
-    else TRY(hr_count_samples(&put->fields, &put->entry.samples));
     if (put->entry.samples > MAX_COUNT - put->entry.first)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
     TRY(find_box(put, rank->gathering.box));
-    if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
+    if (!is_known && (!rank->gathering.is_late || !kind->schema))
+        TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
+    if (hash) *outline = (Outline){hash, put->entry.samples, put->fields.bytes};
     TRY(hr_add_series(&rank->kinds, kind, put->number));
     put->series = kind->series[put->number];
     if (!declared->target_after) return HEADRACE_OK;

@@ -39,11 +39,13 @@ void hr_draw_thinning(Kind *kind, int64_t step, uint64_t random) {
     thinning->first = thinning->point * thinning->puts >> 32;
 }
 
+bool hr_is_full(const Crowds *crowds) { return crowds->looked_at == MOST_PUTS; }
+
 bool hr_is_left_out(Crowds *crowds, const Kind *kind, int64_t earlier_puts) {
     const Thinning *own = &kind->thinning;
     crowds->puts++;
     if (own->puts && (earlier_puts + own->puts - own->first) % own->puts >= own->granted) return true;
-    if (crowds->looked_at == MOST_PUTS) return true;
+    if (hr_is_full(crowds)) return true;
     crowds->looked_at++;
     return false;
 }

@@ -19,5 +19,8 @@ void hr_end_crowds_step(Crowds *crowds, Kinds *kinds, int64_t number, double tim
 /* For a kind's first put in a step. */
 void hr_draw_thinning(Kind *kind, int64_t step, uint64_t random);
 
+/* Whether all further puts of the step are only counted. */
+bool hr_is_full(const Crowds *crowds);
+
 /* Call it once for each put, which follows so many of its kind. */
 bool hr_is_left_out(Crowds *crowds, const Kind *kind, int64_t earlier_puts);

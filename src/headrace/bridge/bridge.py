@@ -65,13 +65,13 @@ class Bridge:
         self._scalars = StreamScalars(settings.scalars)
         self._plain = PlainFrames(settings, self._scalars, holds_steps_out=holds_steps_out)
         self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
-        self._last_step = self._earlier_steps = 0  # the simulation's, and how many earlier streams had
+        self._last_step = self.earlier_steps = 0  # the simulation's, and how many earlier streams had
 
     def relay(self, stream: SstStream, remembered: RememberedAttributes, progress: Progress) -> None:
         """Put every step of the stream, until the writer closes it."""
         due = progress.due
         for step in stream.steps():
-            count = self._earlier_steps + step.number
+            count = self.earlier_steps + step.number
             try:
                 if step.number < due:
                     remembered.pass_over(step)
@@ -97,9 +97,7 @@ class Bridge:
         if stream.length is not None:
             self._out.relayed(stream.id, max(due, stream.length), None)
             _tell_of_gap(due, stream.length)
-        self._earlier_steps += (
-            due + 1 if stream.length is None else max(due, stream.length)
-        )  # in doubt, a gap
+        self.earlier_steps += due + 1 if stream.length is None else max(due, stream.length)  # in doubt, a gap
 
     def _frames(self, step: Step, count: int, remembered: RememberedAttributes) -> list[Frame]:
         if not openpmd.is_openpmd(step):

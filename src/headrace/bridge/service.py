@@ -82,6 +82,8 @@ def run_bridge(
                 VerboseLog() as verbose_log,
                 SstStream(name, settings, verbose_log, watched, failure) as opened,
             ):
+                if place and share.rank and command is not None and not was_joined:
+                    bridge.earlier_steps = news.steps_before(opened.id)
                 was_joined = True
                 news.joined(opened.id)
                 remembered = RememberedAttributes(
@@ -93,6 +95,9 @@ def run_bridge(
                 beside = Path(f"{opened.contact}.{run_id}-{number}.progress")
                 progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
                 bridge.relay(opened, remembered, progress)
+                news.closed(bridge.earlier_steps)
+                if writer:
+                    news.tell()
             return opened
 
         try:

@@ -20,10 +20,13 @@ from headrace.core.run import Run
 
 RENEWED_EVERY_S = 1.0
 MOST_STREAMS = 64
+READINGS, READ_AGAIN_S = 20, 0.01  # of a note that is being written
 
 
 class WriterState(msgspec.Struct):
     streams: list[int] = []  # the latest that it has opened
+    steps_before: dict[int, int] = {}  # each of those, in all the streams
+    steps: int = 0  # of all that it has closed
     has_finished: bool = False
     failure: str = ""
     told_at: float = 0.0
@@ -52,8 +55,22 @@ class WriterNews:
         self._heard_at = 0.0
 
     def joined(self, stream_id: int) -> None:
-        self._state.streams = [*self._state.streams[1 - MOST_STREAMS :], stream_id]
+        state = self._state
+        state.streams = [*state.streams[1 - MOST_STREAMS :], stream_id]
+        state.steps_before = {each: state.steps_before.get(each, state.steps) for each in state.streams}
         self._heard = None
+
+    def closed(self, steps: int) -> None:
+        """The stream has ended, and all so far have had this many."""
+        self._state.steps = steps
+
+    def steps_before(self, stream_id: int) -> int:
+        """For another bridge of the first one's stream, which may have begun after the writer did."""
+        for _ in range(READINGS):
+            if (state := self._read()) is None or state.told_at:
+                break
+            time.sleep(READ_AGAIN_S)
+        return state.steps_before.get(stream_id, state.steps) if state else 0
 
     def tell(self, *, has_finished: bool = False, failure: str = "") -> None:
         state = self._state

@@ -3,6 +3,9 @@
 A simulation that goes back to just before its last put repeats that step's number, so its rank sees no
 rewind. But a particle lies in one box, so puts whose ids mostly come again in the step are an attempt that
 was thrown away. A few ids of each put are sought, which takes one pass over the rest.
+
+A put that the rank has shed shows no ids. But a step that was done again also has about twice the rows of its
+target, which is never shed in part.
 """
 
 from collections.abc import Sequence
@@ -13,6 +16,28 @@ from headrace.core.columns import Array
 
 PROBES, TO_CONFIRM = 16, 512  # of each put
 SIEVE, AT_ONCE = 1 << 16, 1 << 18
+SURPLUS = 1.5  # between one attempt and two
+
+
+class StepBytes:
+    """What a rank has offered of a kind in one step."""
+
+    def __init__(self) -> None:
+        self._nbytes = self._samples = self._tallied = 0
+        self._has_unseen = False
+
+    def add(self, nbytes: int, samples: int, is_seen: bool) -> None:
+        self._nbytes, self._samples = self._nbytes + nbytes, self._samples + samples
+        self._has_unseen |= not is_seen
+
+    def note_tally(self, samples: int) -> None:
+        """Up to so many more had no slot. A tally is read again as it grows."""
+        self._tallied, self._has_unseen = max(self._tallied, samples), True
+
+    def may_hide_an_attempt(self, target_bytes: int) -> bool:
+        return (
+            self._has_unseen and self._nbytes * (1 + self._tallied / self._samples) > SURPLUS * target_bytes
+        )
 
 
 def thrown_away(ids: Sequence[Array]) -> int:

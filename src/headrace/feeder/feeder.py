@@ -150,7 +150,7 @@ class Feeder:
             self._event_buffer.write(start)
 
     def report_unreadable(self, rank: int, counts: Iterable[TallyEntry]) -> None:
-        """What was put in a ring of another version."""
+        """What was put in a ring of another version, or of the stream before a resume."""
         for count in () if self._event_buffer.signed_off else counts:
             self._event_buffer.write(Unrecorded(rank, *count[:4]))
             self._event_buffer.counts.update(

@@ -152,7 +152,9 @@ class FeederService:
             end_holder(self._run, sign)
             try:
                 reader = self._open(memory)
-                if not reader.was_left and self.feeder.is_of_this_stream(reader.last_words):
+                if not self.feeder.is_of_this_stream(reader.last_words):
+                    self.feeder.report_unreadable(reader.rank, count_in_any_version(memory))
+                elif not reader.was_left:
                     self.outlets.hung_up(self._attach(memory))
             except ValueError as error:
                 self._complain("a ring", str(error))

@@ -402,7 +402,7 @@ class RingSource:
             if chunk:
                 reader.mark_freed(entry.first_chunk)
 
-        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused, on_gone)
+        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, entry.nbytes, on_unused, on_gone)
         if unsent:
             held = HeldPut(
                 self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release

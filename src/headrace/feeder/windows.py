@@ -19,7 +19,7 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.records import Reason
 from headrace.core.samples import Holdout, Permutation, PutId
-from headrace.feeder.attempts import thrown_away
+from headrace.feeder.attempts import StepBytes, thrown_away
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
@@ -38,11 +38,14 @@ class WholeCopy:
         recipe: Recipe,
         data: Bytes | Reason,
         put_at: float,
+        nbytes: int,
         on_unused: Callable[[], None],
         on_gone: Callable[[bool], None],
     ) -> None:
         """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
+        self.nbytes = nbytes  # as offered, and once cut
+        self.among = StepBytes()  # the puts of its step, if its rows are matched by id
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
         self._data, self._on_unused, self._on_gone = data, on_unused, on_gone
         self._users = 1  # the first is the put itself
@@ -62,6 +65,9 @@ class WholeCopy:
     def counterpart(self, first: "WholeCopy") -> "WholeCopy":
         """As a target of `first`. See `WholeStep`."""
         return self
+
+    def may_be_thrown_away(self, target: "WholeStep") -> bool:
+        return not self.targets and self.among.may_hide_an_attempt(target.nbytes)
 
     def add_target(self, target: "WholeCopy | WholeStep") -> None:
         self.targets.append(target)
@@ -95,9 +101,11 @@ class WholeStep:
         self.copies: dict[tuple[str, int], WholeCopy] = {}  # those that have rows, by box
         self.put_at = 0.0
         self._users = 1  # the first user is whoever gathers it
+        self.nbytes = 0
 
     def gather(self, copy: WholeCopy) -> None:
         self.copies[copy.box], self.put_at = copy, copy.put_at
+        self.nbytes += copy.nbytes
         copy._users += 1
 
     def counterpart(self, first: WholeCopy) -> WholeCopy:
@@ -136,6 +144,7 @@ class Windows:
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
         self._beginning: dict[tuple[str, int], WholeStep] = {}  # its puts by id, from the first with a window
+        self._offered: defaultdict[tuple[str, int], StepBytes] = defaultdict(StepBytes)  # likewise, but all
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
         self._torn = (
@@ -155,6 +164,7 @@ class Windows:
 
     def end_step(self) -> None:
         """The rank has put all that it will in the present step."""
+        self._offered.clear()
         while self._beginning:
             self._drop_earlier_attempts(*self._beginning.popitem())
         while self._arriving:
@@ -182,6 +192,9 @@ class Windows:
             if tally.first_step > self._step:
                 self.end_step()
             self._torn = tally.id_kinds | (self._torn if tally.last_step in self._tallied else 0)
+            for (kind, _), offered in self._offered.items():
+                if tally.id_kinds & kind_bit(kind):
+                    offered.note_tally(tally.samples)
             for box in [box for box in self._arriving if tally.id_kinds & kind_bit(box[0])]:
                 self._drop_oldest(box, Reason.TARGET_DROPPED)
             if tally.last_step > self._step:
@@ -212,6 +225,9 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
+        if cut.id_field and put.count:
+            copy.among = self._offered[box]
+            copy.among.add(copy.nbytes, put.count, is_seen=not isinstance(copy.arrays, Reason))
         if cut.id_field and put.count and (held or box in self._beginning):
             own = self._beginning.setdefault(box, WholeStep())
             if not own.copies or (
@@ -253,6 +269,9 @@ class Windows:
         for window in chain.windows:
             if reason := _why_no_target(window.first, target.counterpart(window.first)):
                 window.held.drop_unsent(reason)
+                continue
+            if isinstance(target, WholeStep) and window.first.may_be_thrown_away(target):
+                window.held.drop_unsent(Reason.NO_TARGET)
                 continue
             window.first.add_target(target)
             if len(window.first.targets) < window.first.recipe.cut.later_steps:

@@ -171,7 +171,8 @@ class TimeBudget:
 
     A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
     guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few. But if
-    enough had a turn to show how wrong the plan was, the guesses shrink alike: more would fit, not all.
+    the kinds took turns, the guesses shrink alike, since more would fit and not all: by as much as the needs
+    of those with a turn did or, if those were few, to their mean.
     """
 
     def __init__(
@@ -285,8 +286,11 @@ class TimeBudget:
         unused_s = self.left_s - HELD_PUTS * self._small_put_s
         if not self._starved or unused_s <= (self._deadline_s - self._starved_s) / 2:
             return 1.0
-        if not self._order or self._timed < FEW_PUTS:
+        if not self._order or not self._timed:
             return 0.0
+        if self._timed < FEW_PUTS:
+            guessed_s = sum(self._needs_s[series] for series in self._starved)
+            return min(1.0, self._timed_s / self._timed * len(self._starved) / guessed_s)
         return self._timed_s / self._timed_owed_s if 2 * self._timed_s < self._timed_owed_s else 1.0
 
     @property
