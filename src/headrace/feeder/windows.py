@@ -193,7 +193,7 @@ class Windows:
                 self.end_step()
             self._torn = tally.id_kinds | (self._torn if tally.last_step in self._tallied else 0)
             for (kind, _), offered in self._offered.items():
-                if tally.id_kinds & kind_bit(kind):
+                if tally.id_kinds & kind_bit(kind) and tally.last_step >= self._step:
                     offered.note_tally(tally.samples)
             for box in [box for box in self._arriving if tally.id_kinds & kind_bit(box[0])]:
                 self._drop_oldest(box, Reason.TARGET_DROPPED)
