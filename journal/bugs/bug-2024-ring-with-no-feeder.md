@@ -21,3 +21,5 @@
 **A ring from before a resume** was thrown away in no count. Its puts are now counted as those of another version are, as `ring_full` (`test_a_ring_from_before_a_resume_does_not_end_the_new_stream`). Its ending is still not written, since that would pass for the new start's, so its range stays open.
 
 **Bug 8039 is this fix's price.** The ring of a killed rank is either kept, or lost with its samples (3020). The launcher's guard ends holders even if the launcher is killed, so one lasts only while a live launcher has no feeder on the node.
+
+**A lead that was measured.** `held_bytes` bounds its listing, but not its look at each holder. That took 60 µs for each of 256, and counts towards the step's deadline. So it would take some 8,000 ranks that ended on one node within two minutes, with no feeder, to pass 500 ms.

@@ -2,10 +2,11 @@
 
 Promise: a target is of its sample's own history.
 
-What happens: step 0 is put and kept, then put again and shed by the keep rate. The first attempt gets step 1 as its
-target. In the control the second attempt is kept too.
+What happens: step 0 is put and kept, then put again and shed by the keep rate. Step 1 has twice the particles, and
+the first attempt gets it as its target. In the control the second attempt is kept too.
 
 Cause: the feeder tells an attempt from a further box by its ids (feeder/attempts.py), and a shed put has none.
+Its size would tell, if the step's rows outnumbered its target's.
 """
 
 import numpy as np
@@ -22,7 +23,7 @@ def check(top):
         out.declare("ions", bunch=4, target_after=1, match="id")
         for step, keep_rate in (0, 1.0), (0, float(CONTROL)), (1, 1.0), (2, 1.0):
             drain.source.steer(keep_rate, False)
-            out.put(step, "ions", id=np.arange(4))
+            out.put(step, "ions", id=np.arange(8 if step else 4))
         firsts = [block.span.put.first for block in drain.blocks() if not block.span.put.step]
     finally:
         world.close()
