@@ -23,6 +23,7 @@ def dealt(sizes, shares, limits):
     hands = [([part.span.lo for part in each.parts], count) for each, count in own]
     assert sorted(n for hand, count in hands for n in hand[:count]) == [*range(len(sizes))]
     assert all(len(set(hand)) == count for hand, count in hands if count)
+    assert all(hand == hands[0][0] for hand, count in hands if not count)
     return [hand for hand, _ in hands]
 
 

@@ -16,8 +16,9 @@ from headrace.protocol.replica.speed import FEWEST_SAMPLES
 def rows_of(ref: BatchRef, memory: Bytes, place: int, size: int, limits: WantBatch) -> tuple[BatchRef, int]:
     """The part of the trainer at this place, within one trainer's `limits`, and how many rows that has.
 
-    A short batch goes to fewer trainers, so that none has a single row. One that is left without rows gets
-    two of the first one's, since it must still take part in every collective, and the count is then 0.
+    A short batch goes to fewer trainers, so that none has a single row. One that is left without rows must
+    still take part in every collective, so it gets the first one's, and the count is then 0. It gets all of
+    them: a masked mean over only some could be NaN, which a weight of 0 does not take away.
     """
     parts = sorted(ref.parts, key=lambda part: part.span.put.kind)
     starts = [0, *accumulate(len(part.span) for part in parts)]
@@ -35,7 +36,7 @@ def rows_of(ref: BatchRef, memory: Bytes, place: int, size: int, limits: WantBat
     hand = hands[place] if place < len(hands) else []
     own: list[Part] = []
     for _, run in groupby(
-        enumerate(hand or hands[0][:fewest]), lambda each: (each[1] - each[0], bisect(starts, each[1]))
+        enumerate(hand or hands[0]), lambda each: (each[1] - each[0], bisect(starts, each[1]))
     ):
         rows = [row for _, row in run]
         part, start = parts[at := bisect(starts, rows[0]) - 1], starts[at]
