@@ -428,3 +428,21 @@ def test_a_copy_of_a_run_does_not_take_the_originals_checkpoints_for_its_own(run
         )
         lists.adopt()
         assert lists.best_files == [expected]
+
+
+@pytest.mark.parametrize("stop", [3, 6, 7])
+def test_a_plateau_misses_no_step_at_a_resume(run, stop):
+    class Watched(Validated):
+        def lr_scheduler_step(self, scheduler, metric):
+            self.moves.append(self.global_step)
+            scheduler.step(metric)
+
+    def plateau(_, optimizer):
+        return [{"scheduler": schedules.ReduceLROnPlateau(optimizer, patience=0), "monitor": "error"}]
+
+    for steps in stop, 10:
+        fitter = run.fitter(limit_train_batches=3, max_steps=steps)
+        fitter.fit(module := seeded(Watched, plateau), headrace.Loader(4), VALIDATION)
+    expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=3, max_steps=10)
+    assert sorted({*module.moves}) == [step for step in (3, 6, 9) if step >= stop]
+    assert torch.equal(module.layer.weight, expected.layer.weight)

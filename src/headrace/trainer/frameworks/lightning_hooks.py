@@ -16,6 +16,7 @@ class FirstCallback(pl.Callback):
         self._strategy = strategy
         self._validated_at = -1
         self._step = 0  # after the last batch
+        self._batches = 0  # that this fit has had
         self._metrics: WatchedMetrics | None = None
 
     def release(self) -> None:
@@ -31,7 +32,11 @@ class FirstCallback(pl.Callback):
         self._strategy._join()
         self._step = lightning.global_step
 
-    def on_train_batch_start(self, *_: Any) -> None:
+    def on_train_batch_start(self, lightning: pl.Trainer, *_: Any) -> None:
+        if self._lacks_a_score(lightning):
+            _validate(lightning)
+            self._strategy._values.begin_batch(lightning)
+        self._batches += 1
         if self._metrics:
             self._metrics.end_batch()
             self._metrics.begin_batch()
@@ -71,18 +76,29 @@ class FirstCallback(pl.Callback):
         self._strategy._agree_on_lists()
         if self._metrics:
             self._metrics.end_batch()
-        loop = lightning.fit_loop.epoch_loop
         is_unscored = self._strategy._is_over and self._validated_at != lightning.global_step
-        if is_unscored and loop._should_check_val_epoch():
-            lightning.validating = True
-            loop.val_loop.run()
-            lightning.training = True
+        if is_unscored and lightning.fit_loop.epoch_loop._should_check_val_epoch():
+            _validate(lightning)
 
     def on_validation_end(self, lightning: pl.Trainer, *_: Any) -> None:
         if not lightning.sanity_checking:
             self._validated_at = lightning.global_step
         self._strategy._refresh_lists()
         self._strategy._agree_on_lists()
+
+    def _lacks_a_score(self, lightning: pl.Trainer) -> bool:
+        """A plateau is due before the first validation of a trainer that has missed versions, or resumed."""
+        schedules, is_behind = self._strategy._schedules, self._batches < lightning.global_step
+        if not (schedules and is_behind and self._validated_at < 0 and (due := schedules.due_monitors())):
+            return False
+        return bool(self._strategy.reduce_boolean_decision(not due <= lightning.callback_metrics.keys()))
+
+
+def _validate(lightning: pl.Trainer) -> None:
+    logging = lightning._logger_connector
+    is_first, lightning.validating = logging._first_loop_iter, True
+    lightning.fit_loop.epoch_loop.val_loop.run()
+    logging._first_loop_iter, lightning.training = is_first, True
 
 
 def _save_if_leapt_over(saver: ModelCheckpoint, lightning: pl.Trainer, before: int) -> None:

@@ -68,6 +68,10 @@ class Schedules:
         watched = [c.monitor for c, _ in self._prompt if c.reduce_on_plateau and c.monitor in now]
         return late | {name if name in new else _plateau_name(name): now[name] for name in watched}
 
+    def due_monitors(self) -> set[str]:
+        """What the plateaus watch that are to step by an earlier value with the next version."""
+        return {config.monitor for config in self._due(self._late)}
+
     def step(self) -> None:
         self.last_epoch += 1
         for config in self._due(self._prompt):
