@@ -88,7 +88,15 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def process_index(self) -> int:
-        return 0 if is_called_by("accelerate") else int(not self.is_main_process)
+        if is_called_by("accelerate"):
+            return 0
+        if self.trainer is None:
+            raise HeadraceError(
+                "accelerator.process_index would be 0 in every trainer before the loop: to seed them apart, "
+                "call accelerate.utils.set_seed(seed, device_specific=True), and to guard set-up, ask "
+                "is_main_process."
+            )
+        return 0 if self.is_main_process else 1 + self.trainer.id % (1 << 30)
 
     @property
     def local_process_index(self) -> int:
