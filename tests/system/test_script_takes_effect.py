@@ -2,6 +2,7 @@
 
 import signal
 import threading
+from contextlib import closing
 from types import SimpleNamespace
 
 import lightning as L
@@ -15,6 +16,8 @@ from torch.optim import lr_scheduler as schedules
 
 import headrace
 from headrace import HeadraceError
+from headrace.core.run import Run
+from headrace.launch.members import check_ensemble
 from headrace.trainer.loop.supply import BatchSupply
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
@@ -337,3 +340,17 @@ def test_lightning_goes_on_from_its_own_checkpoint_after_sigterm_and_exports_its
     assert fitter.optimizers[0].param_groups[0]["lr"] == 0.5**BATCHES
     assert site.ledger().state_dict("scheduler") == fitter.lr_scheduler_configs[0].scheduler.state_dict()
     assert ended.value.code == 128 + signal.SIGTERM
+
+
+def test_a_schedule_by_steps_is_refused_in_an_ensemble_of_unknown_size(tmp_path):
+    with headrace.LocalRun(tmp_path, settings={"simulation": {"ranks": 0, "ranks_per_member": 1}}) as run:
+        with headrace.Producer(tmp_path, rank=0, member=0, node="feeder-0") as out:
+            out.put(0, x=np.ones((8, 2), np.float32))
+        optimizer = optim.SGD((model := nn.Linear(2, 1)).parameters(), 0.01)
+        nested = schedules.ChainedScheduler([headrace.ProgressLR(optimizer, lambda done: 1 - done, steps=9)])
+        with closing(headrace.Trainer(model, optimizer, nested, run=tmp_path, node="stager-0")) as trainer:
+            loss = backward(model, next(trainer.batches(4)))
+            with pytest.raises(HeadraceError, match="would end with the first member"):
+                trainer.step(loss)
+            check_ensemble(Run.open(run.directory), 3, 1)  # as a launcher with --members does
+            assert trainer.step(loss).applied

@@ -37,6 +37,8 @@ from headrace.trainer.loop.parts import Parts
 from headrace.trainer.loop.random_states import RandomStates
 from headrace.trainer.loop.supply import BatchSupply, batch_limits
 from headrace.trainer.loop.tracing import Tracer, with_spans
+from headrace.trainer.optimizer.progress import refuse_unknown_length
+from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.trainer.team.alone import Team
 from headrace.trainer.team.tensors import number_in
@@ -141,6 +143,7 @@ class Trainer:
             averaged_buffers,
             StepHooks(before_step, after_step),
         )
+        self._unchecked_schedulers = parts_of(scheduler)
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{node}/{os.getpid()}")[:LONGEST_NAME]
@@ -284,6 +287,8 @@ class Trainer:
         self._access.check_process()
         batch = self._outstanding.resolve(batch, "step(loss, batch)")
         replica, leaving, recorder = self._replica, self._leaving, self._parts.tracer.recorder
+        refuse_unknown_length(self._unchecked_schedulers, self._run)
+        self._unchecked_schedulers = []
         recorder.enter("step")
         if could_count := self._driver.could_count(batch):
             replica.require_gradient()

@@ -4,7 +4,7 @@ A trainer's own view of the simulation would differ from its peers', and so woul
 leader writes the progress into each decision, and a scheduler reads it from the one that is being applied.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
@@ -12,7 +12,10 @@ from typing import Any
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from headrace.core.ensemble import launched_ranks
+from headrace.core.errors import HeadraceError
 from headrace.core.records import Decision
+from headrace.core.run import Run
 
 # A variable of the context reaches a scheduler however deep it lies in others, such as `ChainedScheduler`.
 _applying: ContextVar[Decision | None] = ContextVar("applying", default=None)
@@ -36,7 +39,7 @@ class ProgressLR(LRScheduler):
 
     It is 1 once a rank has put step `steps`, or else once all ranks together have offered `samples`.
     In an ensemble, `steps` are one member's, and the mean over all members counts. If their number is
-    known neither from `ranks` nor from `--members`, give `samples`.
+    known neither from `ranks` nor from `--members`, `steps` is refused: give `samples`.
     """
 
     def __init__(
@@ -63,3 +66,14 @@ class ProgressLR(LRScheduler):
 
     def state_dict(self) -> dict[str, Any]:
         return {key: value for key, value in super().state_dict().items() if key != "factor"}
+
+
+def refuse_unknown_length(schedulers: Iterable[Any], run: Run) -> None:
+    """Not before there is a batch: a launcher in another job notes an ensemble's size as it starts that."""
+    settings = run.config.simulation
+    is_by_steps = any(isinstance(each, ProgressLR) and each.by_steps for each in schedulers)
+    if is_by_steps and settings.ranks_per_member and not (settings.ranks or launched_ranks(run)):
+        raise HeadraceError(
+            "ProgressLR(steps=) would end with the first member, as this ensemble's size is not known: give "
+            "it `samples`, or set simulation.ranks in run.toml to the ranks of all members together."
+        )
