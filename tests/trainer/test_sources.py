@@ -285,3 +285,21 @@ def test_a_file_with_a_bad_sector_is_refused_before_it_is_mapped(name, trained, 
     with pytest.raises(HeadraceError, match="Input/output error"), monkeypatch.context() as patch:
         patch.setattr(type(path), "open", lambda path, mode: BadSector(path))
         sources.load_file(replica, trained[1], path)
+
+
+@pytest.mark.parametrize("name", ["weights.pt", "weights.safetensors"])
+def test_a_file_that_goes_bad_during_its_load_does_no_harm(name, trained, tmp_path, monkeypatch):
+    """It is overwritten, which shows a mapping as a bad sector would, but does not kill the test."""
+    save = torch.save if name.endswith(".pt") else safetensors.torch.save_file
+    save(trained[0].state_dict(), path := tmp_path / name)
+    model, optimizer = build(7)
+    load_tree = (replica := TorchReplica(model, optimizer)).load_tree
+
+    def load_later(tree):
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+        load_tree(tree)
+
+    monkeypatch.setattr(replica, "load_tree", load_later)
+    sources.load_file(replica, optimizer, path)
+    torch.testing.assert_close(model.state_dict(), trained[0].state_dict(), rtol=0, atol=0)

@@ -6,11 +6,14 @@ the optimizer themselves, so the constructor first puts it to a trial (`optimize
 
 import ctypes
 import logging
+import os
+import shutil
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
-from typing import Any, NoReturn
+from pathlib import Path
+from typing import Any, BinaryIO, NoReturn
 
 import numpy as np
 import torch
@@ -375,6 +378,15 @@ class TorchReplica:
         """A file to load. A team has one copy of it, which its captain reads."""
         read_into(room := np.empty(nbytes, np.uint8))
         return room
+
+    def copy_once(self, path: Path) -> BinaryIO:
+        """Likewise, for a library that reads only files: a copy in memory."""
+        with ExitStack() as on_error, path.open("rb") as file:
+            copy = on_error.enter_context(open(os.memfd_create("headrace-weights"), "wb"))
+            shutil.copyfileobj(file, copy)
+            copy.flush()
+            on_error.pop_all()
+        return copy
 
     def _find_device(self) -> Device:
         refuse_sharded(self._model)

@@ -153,14 +153,13 @@ def _converted(tree: Any, dtype_of: Callable[[Tensor], torch.dtype]) -> Any:
 def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
     """A `state_dict`, or what `headrace export --optimizer` writes. The settings stay the script's."""
     try:
-        with path.open("rb") as file:  # once it is mapped, a bad sector would kill the process
-            while file.read(1 << 20):
-                pass
-        if path.suffix == ".safetensors":
-            saved: Any = safetensors.torch.load_file(path)
-        else:
-            # Mapped, so that a teammate reads only its own boxes. PyTorch's oldest format cannot be.
-            saved = torch.load(path, map_location="cpu", weights_only=True, mmap=zipfile.is_zipfile(path))
+        with replica.copy_once(path) as file:  # if the file itself were mapped, a bad sector would be SIGBUS
+            copy = f"/proc/self/fd/{file.fileno()}"
+            if path.suffix == ".safetensors":
+                saved: Any = safetensors.torch.load_file(copy)
+            else:
+                # Mapped, so that a teammate holds only its own boxes. PyTorch's oldest format cannot be.
+                saved = torch.load(copy, map_location="cpu", weights_only=True, mmap=zipfile.is_zipfile(copy))
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
         raise HeadraceError(
             f"Cannot read {path} ({error}): give a file of weights that the trainers' nodes can see."

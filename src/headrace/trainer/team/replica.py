@@ -3,7 +3,9 @@
 import json
 import mmap
 from collections.abc import Callable
-from typing import Any
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, BinaryIO
 
 import numpy as np
 import torch
@@ -111,6 +113,12 @@ class TeamReplica(TorchReplica):
         room = self._lockstep.channel.shared_memory(nbytes)
         self._lockstep.agree("a file", lambda: read_into(room))
         return room
+
+    def copy_once(self, path: Path) -> BinaryIO:
+        copy, fds = super().copy_once, []
+        with ExitStack() as own:
+            self._lockstep.agree("a file", lambda: fds.append(own.enter_context(copy(path)).fileno()))
+            return open(self._lockstep.channel.hand_out(fds)[0], "rb")
 
     def load_tree(self, tree: dict[str, Any]) -> None:
         self.load(_boxes_file(self._divided(_own_boxes(tree), self.state.tree())))
