@@ -12,6 +12,8 @@ The team's own listener now also closes a stranger's call as [bug 604](bug-604-l
 
 **Cost.** One question to the kernel for each connection. Teams need a compiler at installation.
 
-**What is left.** A process group that the script starts itself is open until it calls `team_mesh` or makes its `Trainer`. NCCL's ports are guarded in the same way, which has not been tried.
+**A process group that the script starts itself** was open until it called `team_mesh` or made its `Trainer`. The launchers now start every team behind the gate.
+
+**What is left.** Such a group, in a team that is started by hand without `headrace guard`: no code of ours has run by then. NCCL's ports are guarded in the same way, which has not been tried.
 
 **Test.** `tests/hostile/test_all_that_is_held.py` and `tests/hostile/test_gate.py`.

@@ -51,6 +51,24 @@ for port in sys.argv[1:] * 1000:
     with socket.socket() as sock:
         sock.connect((b"127.0.0.1", int(port)))
 """
+OWN_STORE = """
+import os, subprocess, sys
+from torch.distributed import TCPStore
+store = TCPStore("127.0.0.1", 0, is_master=True)
+stranger = '''
+import os, socket, struct, sys
+os.setuid(65534)
+with socket.socket() as sock:
+    sock.connect((b"127.0.0.1", int(sys.argv[1])))
+    try:
+        sock.sendall(struct.pack("<BIBI", 0, 0x3C85F7CE, 13, 1))  # the store's greeting, and its ping
+        answer = sock.recv(4)
+    except ConnectionError:
+        answer = b""
+os.write(1, b"answered " if answer else b"refused ")
+'''
+subprocess.run([sys.executable, "-c", stranger, str(store.port)], check=True)
+"""
 GUARD = [*HEADRACE, "guard", "--run", "."]
 KNOCK = "import socket, sys; socket.create_connection(('10.0.0.1', int(sys.argv[1])), 1)"
 
@@ -139,6 +157,12 @@ def test_a_torchrun_that_could_never_meet_behind_the_gate_is_refused(tmp_path, n
     create_run(tmp_path, {})
     done = subprocess.run([*GUARD, "echo", "torchrun", *nodes.split()], cwd=tmp_path, capture_output=True)
     assert (done.returncode, b"--standalone" in done.stderr) == (2 * is_refused, is_refused)
+
+
+def test_a_process_group_that_a_teams_script_starts_itself_keeps_another_user_out():
+    team = team_command(2, [sys.executable, "-c", OWN_STORE])
+    done = subprocess.run(team, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0 and done.stdout.split() == ["refused"] * 2, done.stderr
 
 
 def test_a_team_under_an_open_torchrun_is_refused_unless_the_user_allows_that(monkeypatch):

@@ -14,6 +14,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from headrace.launch import parent_death
+from headrace.transport.gate import guarded_environment
 from headrace.transport.machine import MEETING_VARIABLE
 
 OPTIONS = ["-P", "-m", "headrace.launch.team"]
@@ -48,7 +49,8 @@ def run_team(size: int, command: list[str]) -> int:
     # A file with no name, which nothing can leave behind, and which only this user can open.
     meeting = f"/proc/{os.getpid()}/fd/{os.memfd_create('headrace-team')}"
     first = int(os.environ.get("LOCAL_RANK", 0)) * size
-    shared = os.environ | {MEETING_VARIABLE: meeting, "WORLD_SIZE": str(size), "LOCAL_WORLD_SIZE": str(size)}
+    shared = guarded_environment()  # a script may start a process group before it calls anything of ours
+    shared |= {MEETING_VARIABLE: meeting, "WORLD_SIZE": str(size), "LOCAL_WORLD_SIZE": str(size)}
     argv = [sys.executable, "-I", "-S", parent_death.__file__, str(os.getpid()), *command]
     trainers = [  # each in its own group, so that a signal to this one's reaches it only once
         subprocess.Popen(argv, env=shared | {"RANK": str(n), "LOCAL_RANK": str(first + n)}, process_group=0)

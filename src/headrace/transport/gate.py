@@ -45,15 +45,15 @@ def guard_sst(run: Run, patience_s: float = MOST_PATIENCE_S) -> None:
         _check(ctypes.CDLL(str(library)).headrace_guard_sst(_key(run).encode(), lost_after_s))
 
 
-def guarded_environment(run: Run) -> dict[str, str]:
-    """This process's, for a program whose ports are to be guarded."""
+def guarded_environment(run: Run | None = None) -> dict[str, str]:
+    """This process's, for a program whose ports are to be guarded. SST's need the run, for its key."""
     env = dict(os.environ)
 
     def append(variable: str, value: str) -> None:
         env[variable] = ":".join(filter(None, (env.get(variable), value)))
 
     if library := _library():
-        env[KEY_VARIABLE] = _key(run)
+        env |= {KEY_VARIABLE: _key(run)} if run else {}
         if has_spaces := " " in str(library):  # at which LD_PRELOAD is split
             append("LD_LIBRARY_PATH", str(library.parent))
         append("LD_PRELOAD", library.name if has_spaces else str(library))
