@@ -4,19 +4,19 @@ Lightning divides a loader among its processes, and so sums over them. Here a lo
 script divides it. Teammates that have the same result from the same batches have done one piece of work.
 """
 
+import pickle
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import lightning.pytorch as pl
 import torch
 import torch.distributed as dist
-from torch.utils._pytree import tree_leaves
+import xxhash
 from torchmetrics import Metric
 from torchmetrics.utilities.distributed import gather_all_tensors
 
 from headrace.storage import snapshot
-
-COMPARABLE = torch.Tensor, str, int, float, bool, type(None)
 
 
 class TeamValidation(pl.Callback):
@@ -56,6 +56,16 @@ class TeamValidation(pl.Callback):
 
 
 def _digest(before: int, tree: Any) -> int:
-    """What cannot be compared counts as different in each teammate."""
-    leaves = (each if type(each) in COMPARABLE else dist.get_rank() for each in tree_leaves(tree))
-    return snapshot.digest([before, *leaves])
+    """Of its pickle, which is never loaded. What has none counts as different in each teammate."""
+    digest = xxhash.xxh3_64(seed=before)
+    try:
+        _Pickler(SimpleNamespace(write=digest.update)).dump(tree)
+    except Exception:  # each class refuses in its own way
+        digest.update(f"teammate {dist.get_rank()}".encode())
+    return digest.intdigest()
+
+
+class _Pickler(pickle.Pickler):
+    def persistent_id(self, obj: Any) -> int | None:
+        """A tensor's own pickle has its address."""
+        return snapshot.digest(obj) if type(obj) is torch.Tensor else None
