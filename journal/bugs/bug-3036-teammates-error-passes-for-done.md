@@ -13,3 +13,5 @@
 **What is left.** A trainer that fails later than that, or by `os._exit`, or that has no compiler's help. To wait without a bound would hang a script that catches its error, closes, and then waits for its teammates.
 
 **Test.** `test_a_close_with_an_error_at_hand_is_judged_by_the_exit_status` in `tests/team/test_endings.py`.
+
+**Ruled out by reading.** Raising after those 5 s would fail the teammates of a script that catches its error, closes and then saves for longer. Waiting while the error is still being handled would hang one that waits for its teammates in that handler.

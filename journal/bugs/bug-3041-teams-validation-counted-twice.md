@@ -10,8 +10,10 @@
 
 **Options and wrong guesses.** Turning the sampler on is what DDP does, but a score that is logged without `sync_dist` would then silently cover a part of the cases. Going by the batches alone breaks a module that divides each batch itself. Going by each of a metric's states alone would divide two trainers' sum by one's count. The first digest passed over all but tensors, so a divided validation of dataclasses counted half, as independent testing found.
 
-**Cost.** A digest of each of a validation's batches.
+The second took every object and NumPy array for different, so an undivided validation of those counted twice. The digest is now of the batch's pickle, which covers all that an object holds.
 
-**What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. So is one whose batches are objects that cannot be compared. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP.
+**Cost.** A digest of each of a validation's batches, with whatever they refer to.
 
-**Test.** The validation in `tests/team/fit.py`.
+**What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. So is one whose batches cannot be pickled, or pickle otherwise in each process, as a set of strings does. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP. No rule could tell that: `len(cases[rank::2])` and an undivided `len(cases) / 2` give the same batches and the same values, and need different sums.
+
+**Test.** The validation in `tests/team/fit.py`, and `tests/trainer/test_team_validation.py`.

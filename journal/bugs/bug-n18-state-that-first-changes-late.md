@@ -13,3 +13,8 @@
 **Cost.** A flag with which a step warns only once is refused too.
 
 **Test.** `test_a_closures_variable_that_first_changes_late...` in `tests/trainer/test_foreign_parts.py`.
+
+**Tried, and not taken: watching for files.** An audit hook noted each file that the script's own code opened for writing during the trial. Of four optimizers, all of which pass today,
+it caught one that opens its counter at each step, missed one that keeps the file open and one that asks the C library, and refused a sound one that appends to a log.
+A log and a counter make the same calls, so that trades one rare case for refusing sound scripts. For native code no check at the start can exist: an optimizer whose hidden count
+first acts at step K gives the same objects and the same bits as a sound one in every trial of fewer steps, and K may be any number.
