@@ -6,10 +6,11 @@
 
 **Cause.** A node reported it only by a note with text, as in bug 7031.
 
-**Fix.** An empty note is left in its place, and counts as a failure.
+**Fix.** An empty note is left in its place, and counts as a failure. That was not enough: a disk that is out of inodes takes no empty file either.
+So the node's process also exits with a status that names the role, and `srun` hands that to the batch script with no disk.
+The empty note stays, since `srun` gives only the highest status of all nodes, and a node that was killed has a higher one.
 
-**Cost.** None.
+**Cost.** None. A failure is still hidden if the disk takes no file and another node's task is killed too.
 
-**What is left.** A disk that is out of inodes takes no empty file either.
-
-**Test.** `test_a_trainers_failure_is_noted_on_a_full_disk` in `tests/cli/test_notes_of_jobs.py`.
+**Tests.** `test_a_trainers_failure_is_noted_on_a_full_disk` and `test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file` in `tests/cli/test_notes_of_jobs.py`.
+On a real Slurm, a trainer that used up a tmpfs's 3,000 inodes and exited with 1 now fails its job.

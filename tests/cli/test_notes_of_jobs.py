@@ -62,3 +62,13 @@ def test_a_stop_holds_for_a_job_that_had_yet_to_start(run, monkeypatch, later_s,
     forget_stop(run)
     allocation.id = "2"
     assert job._was_stopped_in_queue(run, allocation) == ends
+
+
+@pytest.mark.parametrize("name", ["trainer-node1-0", "keeper-0"])
+def test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file(tmp_path, monkeypatch, name):
+    for method in "write_text", "touch":
+        monkeypatch.setattr(Path, method, Mock(side_effect=FULL))
+    (child := Mock(starts=1, keeps_failing=False)).name = name
+    (notes := NodeNotes(tmp_path, lambda: None)).conclude(child)
+    step = SimpleNamespace(code=notes.exit_status, _notes=lambda _: {})
+    assert [role for role in ("keeper", "trainer") if Nodes.failure(step, role)] == [name.partition("-")[0]]

@@ -2,7 +2,7 @@
 
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
 for each process that keeps failing, for each that a drain should not wait for, and at the end for each whose
-last exit fails the run.
+last exit fails the run. If the disk takes no such last note, its own exit status stands for it.
 """
 
 import os
@@ -34,6 +34,7 @@ TURN_S = 2.0
 EDIT_S = 60.0  # for a slip in run.toml to be mended
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
+UNNOTED = {"keeper": 73, "trainer": 74}  # a node's exit status, if it could not note that one's failure
 LEAVE, LEAVE_NOW = "leave", "leave-now"
 FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
@@ -113,6 +114,7 @@ class NodeNotes:
         self._noted: dict[str, tuple[bool, bool]] = {}
         self._starts: dict[str, int] = {}
         self._starts_before_drain: dict[str, int] = {}
+        self.exit_status = 0
 
     def update(self, child: Child) -> None:
         if child.starts != self._starts.get(child.name):
@@ -134,8 +136,11 @@ class NodeNotes:
         if (child.finished or not child.is_role) and (how := child.failure()):
             try:
                 self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
-            except OSError:  # a full disk still takes an empty file
-                (self._directory / (child.name + EXITED)).touch()
+            except OSError:
+                self.exit_status = max(self.exit_status, UNNOTED.get(child.name.partition("-")[0], 0))
+                # A full disk may still take an empty file, and another node's status may hide this one's.
+                with suppress(OSError):
+                    (self._directory / (child.name + EXITED)).touch()
 
     def _leave(self, name: str, text: str) -> None:
         """With no text, take it back."""
@@ -147,15 +152,15 @@ class NodeNotes:
             path.unlink(missing_ok=True)
 
 
-def run_node(directory: Path) -> None:
+def run_node(directory: Path) -> int:
     """Run this node's processes.
 
-    Returns once the run has closed and the trainers have exited, or Slurm has given the node up.
+    Returns its exit status once the run has closed and the trainers have exited, or Slurm has given it up.
     """
     spec = msgspec.json.decode((directory / SPEC_FILE).read_bytes(), type=NodeSpec)
     run = _await_settings(spec)
     if spec.has_closed(run):
-        return
+        return 0
     node, keepers, nodes = this_node(), spec.placement.keepers, int(os.environ["SLURM_NTASKS"])
     turn = keepers.index(node) if node in keepers else len(keepers) + int(os.environ["SLURM_PROCID"])
     watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
@@ -179,7 +184,7 @@ def run_node(directory: Path) -> None:
                 look_at = time.monotonic() + look_every_s(peers)
                 watchdog.look()
                 if watchdog.written_off:
-                    return
+                    return 0
                 if spec.has_closed(run):  # a role that was restarting just then never hears of it
                     break
                 trainers.follow_orders()
@@ -191,6 +196,7 @@ def run_node(directory: Path) -> None:
         reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
+    return notes.exit_status
 
 
 def _await_settings(spec: NodeSpec) -> Run:

@@ -25,7 +25,7 @@ from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import EXITED, FAILED, GONE, LEAVE, LEAVE_NOW, SPEC_FILE, NodeSpec
+from headrace.launch.slurm.node import EXITED, FAILED, GONE, LEAVE, LEAVE_NOW, SPEC_FILE, UNNOTED, NodeSpec
 from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ring.layout import START_VARIABLE
@@ -167,6 +167,8 @@ class Nodes(JobStep):
         # A trainer that keeps failing is given up, and its node may have gone before the end.
         notes = (self._notes(FAILED) if role == "trainer" else {}) | self._notes(EXITED)
         text = next((text for name, text in notes.items() if name.startswith(role)), "")
+        if not text and self.code == UNNOTED[role]:
+            text = f"a {role} failed while the run's disk took no file"
         if text:
             log.error("%s", text)
         return gist(text)

@@ -220,7 +220,7 @@ def slurm_node(job_dir: Path) -> None:
     from headrace.launch.slurm.node import run_node
 
     drop_safe_path()
-    run_node(job_dir)
+    raise SystemExit(run_node(job_dir))
 
 
 def directory_to_train(named: Path, submitted: Callable[[], Path | None]) -> Path:
