@@ -1,13 +1,17 @@
 """What a run says of the starts and members that had ended before any feeder fed it."""
 
+import socket
 from contextlib import closing
 
 import numpy as np
 
 import headrace
 from headrace.core.attachments import ended_before, note_ended_before
-from headrace.core.records import RankClosed
-from headrace.launch.attachment import Attachment
+from headrace.core.records import Ended, RankClosed, RankOpened
+from headrace.core.run import Run
+from headrace.launch.attachment import Attachment, _endings_of
+from headrace.launch.rundir import create_run
+from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import World
 from tests.system.rig import until
 
@@ -37,3 +41,10 @@ def test_status_does_not_await_a_member_that_had_finished(tmp_path):
         note_ended_before(tmp_path, {(2, 7): "finished", (3, 8): "finished", (4, 9): "died"})
         live = until(lambda: (seen := headrace.status(run.directory))["live"] and seen)
     assert states(live) == states(headrace.status(tmp_path)) == {"not_offered": [1], "waiting": [0, 2]}
+
+
+def test_the_first_runs_endings_are_read_from_its_disk_while_its_keepers_are_silent(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        create_run(tmp_path, {"run": {"keepers": [f"127.0.0.1:{silent.getsockname()[1]}"]}})
+        Book().write(FEEDER, RankOpened(0, 7), Ended(0, 7, "finished")).store(tmp_path / "keeper-0")
+        assert _endings_of(Run.open(tmp_path)) == {(0, 7): "finished"}

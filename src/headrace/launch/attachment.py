@@ -26,11 +26,12 @@ from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
 from headrace.launch.starts import simulation_apart
 from headrace.ledger.ledger import Ledger
+from headrace.ledger.source import ASK_S
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.transport.keepers import ask
 
 OWN_SETTINGS = ("id", "keepers", "carry_over_dir")
-READING_S = 3.0  # for the first run's ledger, whose keepers may be paused
+READING_S = ASK_S + 3.0  # for the first run's ledger, which is read from the disk if its keepers are silent
 
 
 def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> Run:
