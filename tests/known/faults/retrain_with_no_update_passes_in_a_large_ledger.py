@@ -31,7 +31,7 @@ def check(top):
     must(job(run := top / "run"))
     must(command("export", run, "-o", top / "weights.pt"))
     launcher = launch(run, simulation=[sys.executable, "-c", IDLE])
-    until(lambda: (seen := status(run)).get("phase") == "running" and seen["trainers"], "the resume")
+    until(lambda: (seen := status(run)).get("phase") == "running" and seen.get("trainers"), "the resume")
     began = headrace.retrain(run, source="scratch")
     until(lambda: status(run)["version"] > began, "an update from saved samples")
     headrace.retrain(run, source=top / "weights.pt", training=python(top, "idle.py", NO_UPDATE))

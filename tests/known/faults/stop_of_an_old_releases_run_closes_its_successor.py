@@ -27,7 +27,8 @@ def check(top):
     training = [sys.executable, str(HERE / "train.py"), str(top / "first.pt")]
     launch(new, "--ranks=2", simulation=simulation, training=training)
     until(
-        lambda: (seen := status(new)).get("phase") == "running" and seen["trainers"], "the live run to train"
+        lambda: (seen := status(new)).get("phase") == "running" and seen.get("trainers"),
+        "the live run to train",
     )
     code, _ = command("stop", old)
     phase = status(new)["phase"]
