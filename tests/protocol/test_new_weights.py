@@ -21,7 +21,8 @@ from tests.protocol.rig import STATE, Leader, filled, sealed, status
 
 
 def run_with(decision: Decision, weights: RunWeights) -> RunFacts:
-    assignment = filled(Assignment, decision=decision, state=STATE, weights=weights)
+    restore = (0, 0) if decision.restores is None else (decision.version, decision.restores)
+    assignment = filled(Assignment, decision=decision, state=STATE, weights=weights, restore=restore)
     return RunFacts(1, 5.0, Budget(0, 0, 0, 2, 2, ""), assignment, MODEL, decision.version)
 
 
