@@ -20,7 +20,8 @@ CASES = {
     "a snapshot in its place": (DISK, "ext4 /dev/vg/snapshot", "boot", "name", False),
     "a snapshot after a reboot": (DISK, "ext4 /dev/vg/snapshot", "next", "name", False),
     "a clone on another machine": (DISK, DISK, "next", "other", False),
-    "a clone of a share": (SHARE, "nfs4 clone:/runs", "next", "other", False),
+    "a share under another name": (SHARE, "nfs4 clone:/runs", "next", "other", False),
+    "a disk that is seen as a share": (DISK, SHARE, "next", "other", False),
 }
 
 
@@ -42,7 +43,7 @@ def test_only_the_volume_itself_vouches_and_deletes(first, then, boot, name, is_
 
     mount(then, boot, name)
     note_home(keeper)
-    assert is_in_doubt(keeper) is not is_same
+    assert is_in_doubt(keeper) is not (is_same or "nfs" in then)
     assert len(Folder(run).own_files(SampleSave(1, 0, 1, folder.place))) == is_same
     note_home(keeper, has_caught_up=True)
     note_home(keeper)

@@ -14,7 +14,7 @@ from pathlib import Path
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import POINTER_FILE, replace_durably
-from headrace.storage.volumes import is_on_volume, volume_of
+from headrace.storage.volumes import is_on_another_disk, volume_of
 
 HOME_FILE = "home"  # the directory's inode, which a copy does not keep, this file's own time, and its volume
 IN_DOUBT = b"in doubt"  # in its place: a keeper was started on this copy, and has not caught up yet
@@ -91,7 +91,7 @@ def _noted_home(directory: Path) -> bytes | None:
         with (directory / HOME_FILE).open("rb") as file:
             (home, _, rest), changed_at = file.read().partition(b"@"), os.fstat(file.fileno()).st_mtime
         written_at, _, volume = rest.partition(b"@")
-        if not is_on_volume(directory, volume):
+        if is_on_another_disk(directory, volume):
             return ELSEWHERE
         with contextlib.suppress(ValueError):
             if home == _inode(directory) and changed_at > float(written_at) + SLACK_S:
