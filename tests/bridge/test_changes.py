@@ -131,6 +131,13 @@ def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
     assert rig.samples("k")[0].attributes["rho"]["axisLabels"] is None  # SST loses a list of texts
 
 
+def test_local_blocks_arrive_with_the_older_marshalling(rig):
+    writer, parameters = PLAIN.replace("[1, 4], [0, 0]", "[], []"), LOOPBACK | {"MarshalMethod": "BP"}
+    rig.start([sys.executable, "-c", writer, str(rig.root / "stream"), json.dumps(parameters), "[[0, 7]]"])
+    rig.finish(rig.launch(rig.bridge("[kinds.k]\ntake = ['u']")))
+    assert [sample.fields["u"].tolist() for sample in rig.samples("k")] == [[7] * 4]
+
+
 @pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])
 def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig, vouched):
     steps = [(0, 0), (10, 1), (20, 2), (10, 101), (20, 102), (30, 103)]

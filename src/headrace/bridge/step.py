@@ -42,10 +42,12 @@ def blocks_of(engine: Any, variable: Any) -> list[WriterBlock]:
         described = engine.BlocksInfo(variable.Name(), engine.CurrentStep())
     except UnicodeDecodeError:  # the bindings take the least and greatest of an array of bytes for text
         return _one_by_one(variable)
-    return [
-        WriterBlock(*(tuple(map(int, block[key].split(","))) for key in ("Count", "Start")))
-        for block in described
-    ]
+    # With MarshalMethod BP, a local block has no start.
+    return [WriterBlock(_numbers(block["Count"]), _numbers(block["Start"]) or None) for block in described]
+
+
+def _numbers(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(","))) if text else ()
 
 
 def _one_by_one(variable: Any) -> list[WriterBlock]:

@@ -55,6 +55,8 @@ class Admission:
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
         self._now = host.now  # unlike `clock`, it counts pauses
         self._resumes, self._open_since = commit_log.log_state.resumes, host.now()
+        if (resumed_at := commit_log.log_state.resumed_at) is not None:  # under an earlier leader
+            self._open_since -= max(0.0, host.wall() - resumed_at)
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(1.0, clock())
