@@ -33,7 +33,9 @@ from headrace.launch.team import one_trainers_command, team_command, team_size
 log = logging.getLogger(__name__)
 
 
-def begin_with_own_command(run: Run, training: Sequence[str], submitted_at: float = 0.0) -> None:
+def begin_with_own_command(
+    run: Run, training: Sequence[str], submitted_at: float = 0.0, job: str = ""
+) -> None:
     """For a launch that the user has just made. A job that is requeued goes on with the latest order's."""
     relaunch = None
     with suppress(HeadraceError):
@@ -50,13 +52,16 @@ def begin_with_own_command(run: Run, training: Sequence[str], submitted_at: floa
             argv, cwd = (
                 (one_trainers_command(training), os.getcwd()) if training else (latest.argv, latest.cwd)
             )
-            relaunch = Relaunch(argv or (), cwd, submitted_at or time.time())
+            relaunch = Relaunch(argv or (), cwd, submitted_at or time.time(), job)
     forget_orders(run, relaunch)
 
 
-def command_to_join_with(run: Run, training: list[str], submitted_at: float) -> tuple[list[str], str | None]:
-    """For a job that only adds trainers: its own, or a later launch's and where that is run."""
-    if not (relaunch := read_relaunch(run)) or submitted_at >= relaunch.submitted_at:
+def current_command(
+    run: Run, training: list[str], submitted_at: float, job: str = ""
+) -> tuple[list[str], str | None]:
+    """For a job that joins or is requeued: its own, or another's later launch's and where that is run."""
+    relaunch = read_relaunch(run)
+    if not (relaunch and training) or submitted_at >= relaunch.submitted_at or relaunch.job == job != "":
         return training, None
     log.info("The run was retrained, and has been launched since with `%s`", shlex.join(relaunch.argv))
     return team_command(team_size(training), [*relaunch.argv]), relaunch.cwd
@@ -135,7 +140,8 @@ class LaunchedTrainers:
         if order:
             if order.argv:
                 child.argv = list(self._wrap(name, team_command(team_size(child.argv), list(order.argv))))
-            child.env, child.cwd, child.mark = child.env | order.env, order.cwd, f"{name}.{order.id}"
+            child.env, child.mark = child.env | order.env, f"{name}.{order.id}"
+            child.cwd = order.cwd or child.cwd
             child.log = child.log.with_name(f"{name}.retrain-{order.number}.log")
         return child
 

@@ -23,6 +23,8 @@ from contextlib import ExitStack, closing
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
+
 from headrace.client.close_detector import committed_on_disk, phase_on_disk
 from headrace.client.exits import (
     EXITS_FILE,
@@ -65,7 +67,7 @@ from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
-from headrace.launch.trainers import begin_with_own_command
+from headrace.launch.trainers import begin_with_own_command, current_command
 from headrace.transport.keepers import ask
 from headrace.watch.overview import Watcher
 
@@ -135,7 +137,9 @@ def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
     # Slurm may requeue a job that has never run, and that is a new one too.
     if is_new := not (allocation.requeues and allocation.id in jobs):
         forget_stop(run)
-        begin_with_own_command(run, options.training, submitted_at := allocation.submitted_at())
+        begin_with_own_command(
+            run, options.training, submitted_at := allocation.submitted_at(), allocation.id
+        )
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
@@ -339,9 +343,12 @@ class SlurmJob(JobShell, Launcher):
         log.info("After %d requeue(s), the keepers are at %s", allocation.requeues, keepers)
 
     def _start_nodes(self) -> Nodes:
-        training = self._options.training, self._options.trainers_per_node
-        spec = NodeSpec.of(self.run, self._placement, *training, "", self.may_requeue)
-        return Nodes(self._supervisor, self._allocation, self.run, spec)
+        options, allocation = self._options, self._allocation
+        argv, cwd = options.training, None
+        if allocation.requeues:
+            argv, cwd = current_command(self.run, argv, 0.0, allocation.id)
+        spec = NodeSpec.of(self.run, self._placement, argv, options.trainers_per_node, "", self.may_requeue)
+        return Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
 
     def _breakdown(self) -> str:
         if not self._placement.has_most_keepers(self._allocation.nodes):
