@@ -24,15 +24,17 @@ BLOCK, MEAN_BYTES, TARGET_S = 16, 1000, 0.3
 class Node:
     """A stager with far more samples than its one trainer will take."""
 
-    def __init__(self, size: int, max_bytes: int = 0, batch_s: float = 0.0) -> None:
-        self.buffer = ReplayBuffer(Config(), Random(0), lambda *_: pytest.fail("nothing is dropped"))
+    def __init__(
+        self, size: int, max_bytes: int = 0, batch_s: float = 0.0, samples: int = 40_000, seed: int = 0
+    ) -> None:
+        self.buffer = ReplayBuffer(Config(), Random(seed), lambda *_: pytest.fail("nothing is dropped"))
         assignment, host = filled(Assignment, batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(
             supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False), speed=Speed()
         )
-        self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, 40_000).astype(LENGTH)
+        self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, samples).astype(LENGTH)
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
             data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])
             self.buffer.add(
@@ -169,3 +171,13 @@ def test_a_teams_batch_can_be_dealt_within_each_trainers_bytes_with_no_bias_agai
         assert are_within(deal_by_bytes(sizes, 3, 64), sizes, 4 * MEAN_BYTES)
     large = np.mean(node.offered > 3 * MEAN_BYTES)
     assert np.mean(np.array(used) > 3 * MEAN_BYTES) == pytest.approx(large, rel=0.15)
+
+
+def test_a_replay_that_is_drawn_again_while_it_is_carried_over_is_made_up_for():
+    """That is common while the reservoir is small. The first batch has nothing to replay."""
+    excess = []
+    for seed in range(60):
+        node = Node(size=1000, max_bytes=16 * MEAN_BYTES, samples=1600, seed=seed)
+        draws = [draw for batch, _, _ in node.train(17)[1:] for draw in batch]
+        excess.append(sum(len(draw.span) * (draw.fresh - 0.5) for draw in draws))
+    assert np.mean(excess) == pytest.approx(0, abs=1.5)

@@ -148,7 +148,9 @@ class Batcher:
         wanted = size if usual >= size else min(size, math.ceil(OVERDRAW * usual) + 1)
         draws = self._take_carried()
         if (missing := wanted - count_of(draws)) > 0:
-            draws += without(self._draw_more(missing, fill, self._view.host.random), draws)
+            others = without(more := self._draw_more(missing, fill, self._view.host.random), draws)
+            self._buffer.owe_replays(count_of(more) - count_of(others))  # a batch has no replay twice
+            draws += others
         return self._buffer.top_up(draws, wanted) if session.supply.exact else draws
 
     def _pair_first(self, draws: list[Draw], fill: bool) -> list[Draw]:
