@@ -109,6 +109,14 @@ def test_an_intake_that_was_measured_too_low_does_not_starve_the_trainers_for_go
     assert starved_s < 8 and horizon.rate < 0.3
 
 
+def test_trainers_that_run_dry_between_long_pauses_are_supplied_by_the_intake_that_they_measure():
+    horizon = overloaded()
+    for began_s in range(20, 120, 20):
+        found = rates(horizon, began_s, 19, intake=INTAKE, stock=12 * INTAKE, pause_s=15)
+        found += rates(horizon, began_s + 19, 1, intake=INTAKE, stock=0, pause_s=15)
+        assert max(found) < 0.12
+
+
 @pytest.mark.parametrize("horizon", [Horizon(0.3, 0.0), overloaded()], ids=["new leader", "new feeders"])
 def test_nothing_is_thinned_while_no_feeder_knows_the_length_of_a_step(horizon):
     for now in range(20, 60):

@@ -387,8 +387,9 @@ def test_validations_hide_no_overload(train_s, pause_s):
     with running(0.8, step_s=1, faults=True) as run:
         validate(run, train_s, pause_s, 8)
         began = run.world.now
-        validate(run, train_s, pause_s, 3)
-        assert run.site.posts["feeder-1"].program._news.keep_rate < 0.6
+        for _ in range(3):
+            validate(run, train_s, pause_s, 1)
+            assert run.site.posts["feeder-1"].program._news.keep_rate < 0.6
         parts = [part for at, _, own in run.batches if at > began for part in own]
     assert np.average([part.fresh for part in parts], weights=[len(part.span) for part in parts]) > 0.45
 

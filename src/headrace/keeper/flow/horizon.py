@@ -208,7 +208,8 @@ class Horizon:
         least = self._least_stock(max(now - 1.1 * flows.step_s, self._excessive_at), self._reserve)
         lacking = self._reserve - least
         # Starved trainers cannot measure their intake, so one that was measured too low would stay so.
-        if self.rate >= 1 or least >= SHORT * self._reserve:
+        # Those whose pause is a whole period measure it on what has gathered meanwhile.
+        if self.rate >= 1 or least >= SHORT * self._reserve or flows.pause_s >= self.period_s:
             self._tried_intake = 0.0
         elif least < DRY * self._reserve:
             tried = max(self._tried_intake, flows.intake)
