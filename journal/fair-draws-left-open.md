@@ -50,7 +50,7 @@ These options were weighed on paper, and none was built. Each bug has a script i
 
 **`thinned` under a light load on crowded cores** did not repeat in one run of the meshes' test on one core beside twelve busy loops. By the code it takes 30 s in which the trainers really are slower than the load, so it is a case of N102.
 
-**`test_under_overload_replays_take_no_time_from_fresh_samples` fails by chance.** Over 96 seeds, a run used 1,333 fresh samples with replays and 1,339 without, with deviations of 71 and 93. So the ratio over 24 seeds is 0.995, give or take 0.018, and is below the test's 0.97 about once in twelve.
+**`test_under_overload_replays_take_no_time_from_fresh_samples` fails by chance.** Over 96 seeds, a run used 1,333 fresh samples with replays and 1,339 without, with deviations of 71 and 93. So the ratio over 24 seeds is 0.995, give or take 0.018, and is below the test's 0.97 about once in twelve. It now has [96 seeds](steady-tests.md).
 The mean hides two effects. In the first 10 s replays gain 9%, and in the last 10 s they cost 5%: 831 against 877. That cost was not traced.
 
-**The keep rate can creep up under long validations.** With one set of draws, `test_validations_hide_no_overload[5-15]` failed: the rate held at about 0.35 for 50 s, and then rose to 0.8 in 25 s. It came with the [shorter turns](bugs/bug-n89-first-thinning.md), and went with later changes elsewhere. The cause was not traced; `Horizon._tried_intake` is a guess.
+**The keep rate can creep up under long validations.** With one set of draws, `test_validations_hide_no_overload[5-15]` failed: the rate held at about 0.35 for 50 s, and then rose to 0.8 in 25 s. It came with the [shorter turns](bugs/bug-n89-first-thinning.md), and went with later changes elsewhere. It was `Horizon._tried_intake`, and is [fixed](bugs/bug-keep-rate-crept-up.md).

@@ -134,3 +134,16 @@ The 612 tests of `tests/system`, `watch`, `meshes` and `fanout`, with `test_stra
 `test_eight_mpi_ranks_in_fortran_feed_a_training_run` wants nothing thinned, and now and then had some. Its ranks put for 23 s, and its trainer needs 37 s for that, at cc3b1b97 too.
 That is an overload, which the declared policy thins after 30 s, so the test passed only if the backlog was nearly gone by then. Our first guess, that the fixes had slowed the trainer, was wrong.
 Its run now has `stock = "memory"`, which is the setting for training on all of a short run. Its assertions are unchanged.
+
+## Five tests that had failed once, or by chance
+
+| Test | Cause | How it was shown | Cure |
+|---|---|---|---|
+| `test_uneven[late_start]` | The product: [lost replays were not made up for](bugs/bug-cut-batches-replayed-too-little.md). | The judge allows an excess of 32 fresh samples. Five runs had 19 to 31. | They are owed. Five runs had 11 to 17. |
+| `test_validations_hide_no_overload[5-15]` | The product: [the keep rate crept up](bugs/bug-keep-rate-crept-up.md). | The seed that passed had a rate of 0.9, one cycle before the test looked. | The test looks in each of its last three cycles. |
+| `test_fields_and_electrons_arrive_exact_and_teach_both_laws` | The test: trainers that fall behind for 30 s are an overload, which is thinned. | With 0.25 s added to each batch, 82% of the samples were thinned, and the error was 0.078, for 0.019. The bound is 0.1. | Its run has `stock = "memory"`, and must thin nothing. |
+| `test_many_fields_of_no_bytes_end_within_the_bound` | Probably the test: the put makes 12,000 objects, which can set off a full collection of what earlier tests left. | With one due, the put took 0.42 s and kept nothing, as in the failure. That failure left no trace to confirm it. | It collects first. |
+| `test_under_overload_replays_take_no_time_from_fresh_samples` | The test: over 24 seeds the ratio is 0.995, give or take 0.018, and the bound is 0.97. | [96 seeds](fair-draws-left-open.md) | It has those 96, on four processes, and the same bound. That leaves about one failure in 300 sets of draws. |
+
+Our wrong guess for the put of no bytes was the load. Beside 8 busy loops on one core it still had 370 ms left when it began to copy, and beside 60 an opening cost at most 40 ms.
+We tried to give the runs with and without replays the same luck, to need fewer seeds. But their spread comes from the keep rate, which wanders differently from the third second on, and to pin it would hide what replays do to it.

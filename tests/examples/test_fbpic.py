@@ -2,6 +2,7 @@ import shlex
 
 import pytest
 
+from headrace.launch.rundir import create_run, free_keepers
 from tests.examples.rig import PATIENCE_S, Example
 from tests.system.rig import samples
 
@@ -9,10 +10,15 @@ from tests.system.rig import samples
 @pytest.mark.timeout(PATIENCE_S)
 def test_fields_and_electrons_arrive_exact_and_teach_both_laws(tmp_path):
     example = Example("fbpic", tmp_path)
-    score, ledger = example.run(
-        *("--simulation", shlex.join(example.witnessed(example.source / "simulate.py", "--steps", "250"))),
-        *("--training", shlex.join(example.witnessed(example.source / "train.py"))),
-    )
+    simulation = shlex.join(example.witnessed(example.source / "simulate.py", "--steps", "250"))
+    training = shlex.join(example.witnessed(example.source / "train.py"))
+    with free_keepers(1) as keepers:
+        # Or a busy machine, on which the trainers fall behind, would thin what the model learns from.
+        settings = {"run": {"keepers": keepers}, "simulation": {"ranks": 2}, "staging": {"stock": "memory"}}
+        example.directory.mkdir(mode=0o700)
+        create_run(example.directory, settings)
+        score, ledger = example.run("--simulation", simulation, "--training", training)
+    assert "thinned" not in ledger.totals()["dropped"]
     assert score["charge"] < 0.1
     assert score["kick"] < score["electric_kick"] / 5  # so it has learnt the magnetic force too
 

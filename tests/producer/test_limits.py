@@ -1,5 +1,6 @@
 """A rank at the end of its time, its slots or its memory, and one that no feeder will have."""
 
+import gc
 import mmap
 import re
 import time
@@ -49,6 +50,7 @@ def test_a_step_far_too_large_ends_within_the_bound_with_no_feeder(world, how, x
 def test_many_fields_of_no_bytes_end_within_the_bound(world):
     fields = {f"f{number}": np.empty((1 << 17, 0), "u1") for number in range(3000)}
     out = world.producer()
+    gc.collect()  # or this put's many objects may set off a pass over all that earlier tests have left
     receipt, spent_s = blocked_s(lambda: out.put(0, **fields))
     # A C program builds no ctypes structures, and under the sanitizers building these has taken 0.4 s.
     assert (receipt.library_s if world.library else spent_s) <= BOUND_S

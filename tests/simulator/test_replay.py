@@ -1,8 +1,10 @@
 """A simulation too slow for its trainers: replays fill in, up to their limit, and a run can train on."""
 
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -115,16 +117,19 @@ def test_a_stream_that_pauses_gets_only_so_many_passes_over_the_reservoir():
     assert 0 < trained(site)[1] - before <= 20 * held
 
 
+def used_under_overload(seed: int, **training) -> int:
+    # The buffers are so small that they run dry just before each step.
+    with slow_run(load=3, step_s=0.3, unseen_mb=0.01, seed=seed, **training) as (world, site):
+        world.run(20)
+    return trained(site)[0]
+
+
 def test_under_overload_replays_take_no_time_from_fresh_samples():
-    """One run's count varies by 6% with the seed, so it takes 24 to know the ratio within 2%."""
-
-    def used(seed, **training) -> int:
-        # The buffers are so small that they run dry just before each step.
-        with slow_run(load=3, step_s=0.3, unseen_mb=0.01, seed=seed, **training) as (world, site):
-            world.run(20)
-        return trained(site)[0]
-
-    assert sum(map(used, range(24))) >= 0.97 * sum(used(seed, max_replays=0) for seed in range(24))
+    """One run's count varies by 6% with the seed, so it takes 96 to know the ratio within 1%."""
+    with ProcessPoolExecutor(4) as pool:
+        with_replays = pool.map(used_under_overload, range(96))
+        without = pool.map(partial(used_under_overload, max_replays=0), range(96))
+        assert sum(with_replays) >= 0.97 * sum(without)
 
 
 @pytest.mark.parametrize("asked_by", ["settings", "stop"])
