@@ -67,4 +67,5 @@ applied. If a trainer is ever allowed to move away from a stager that is only pa
 - Of 230, what is left of it: a trainer that is frozen between its gradient and its update, and a restart of the stager that keeps the snapshot. Also a stager with no room for one, and a save that fails.
 - Of 232, a ledger that has lost the record, and the end of the wait for it. `Salvage.tla` has no wrong steps, so neither has it a laggard whose digest is not the one on record.
 - Of 723, when another model may be taken: that no trainer with the run's own is attached, and that the run is not closing. The model may take one at any time. It has no planned round either, only one that is being decided.
+- An etcd that goes back in time, and so the witnesses of I1 and the marks of their terms. The stories in `tests/protocol/test_witnesses.py` and their mutants stand in.
 - The code. Nothing ties the models to it but reading, so a change to a guard in `protocol/` needs the same change here.

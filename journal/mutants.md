@@ -71,3 +71,18 @@ version that it never heard of. That may throw away a few samples that it could 
 - A guard that cites nothing has no mutant. The ones inside the PyTorch replica (the token of a copy that was stepped ahead, the hashes of a share) are tested in `tests/trainer/`.
 - The log state remembers the last gradient of 8,192 trainers. One whose stager died, and which asks only after so many others have had a gradient applied, would be told "missed" whatever happened.
 - Seed 200832 has no story, since its bug was in the simulator's own check. All the regression seeds still run.
+
+## The guards that changed after 21069f41
+
+Those fixes changed expressions, or added guards with no citation, so each has an entry in `reversals.py`. All mutants were then run, each against its likeliest stories first, and not by the command itself.
+These survived. Each now has a story that fails on its own assertion.
+
+| Guard | Why it survived | Its story is in |
+|---|---|---|
+| I11: for one that was left out, a recent plan is no progress | Its story passed without it: the timing had moved. It is now played on one machine. | `test_returning_stager.py` |
+| I18: a frozen trainer holds up no commit; C3: an unconfirmed pointer is not noted | Perhaps they did not: their stories were in files that did not name the invariant, and the others were not all tried. | `test_slow_save.py`, `test_witnesses.py` |
+| Three about sleepers | Every keeper in the stories remembered the close itself, and two checks each implied the other. | `test_witnesses.py` |
+| An unfit keeper does not bid for being quicker | No story | `test_slow_keepers.py` |
+| Two about donors that have failed | Going to a relay, or to another donor of the update, was enough in every story. | `test_broken_links.py` |
+| Three about when a drain's samples count as standing still | No story | `test_broken_links.py` |
+| A wait for samples that are out of reach is no stall of training on | Replays went on making versions meanwhile. | `test_broken_links.py` |

@@ -17,8 +17,9 @@ from headrace.core.messages import (
     WantSnapshot,
     WantUpdates,
 )
-from headrace.core.records import Phase, TrainOn
+from headrace.core.records import CommitPointer, Decision, Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
+from headrace.protocol.recovery.catch_up import Donors
 from headrace.protocol.run.drain import OUT_OF_REACH_S, Drain
 from headrace.stager.samples.shuffle import Inlet, Outlet
 from tests.protocol.rig import status
@@ -76,6 +77,13 @@ def test_a_new_trainer_gets_its_snapshot_from_a_donor_in_reach(cut):
         run.until("it trains", lambda: joiner in run.contributors(run.version), 10)
 
 
+@pytest.mark.parametrize(("failed", "donor"), [((), 2), ((2,), 0), ((2, 3), 2)])
+def test_a_snapshot_stands_in_for_an_update_that_only_a_failed_donor_has(failed, donor):
+    asker = status(1, replicas=0, lacks=5, failed=failed)
+    statuses = {1: asker, 2: status(2, version=9, log=(1, 9)), 3: status(3, version=9, log=(8, 9))}
+    assert Donors(statuses, CommitPointer(decision=Decision(9))).of_update(asker, []) == donor
+
+
 def test_a_trainer_behind_a_broken_link_can_leave():
     with story() as run:
         owner, mate = first_row(run)[:2]
@@ -112,6 +120,17 @@ def test_a_drain_says_whose_samples_are_out_of_reach_and_ends_without_them(cut_o
         version = run.version
         assert close(run, OUT_OF_REACH_S + 20)["run_ended"]
         assert not train_on or run.version >= version + train_on.versions
+
+
+def test_a_long_wait_for_such_samples_does_not_use_up_the_patience_of_training_on():
+    with story(feeders=2, ranks=2, put_samples=4, lost_after_s=45.0) as run:  # replays soon reach their limit
+        run.cut("sim-1", nodes(3))
+        run.wait(1.0)
+        drain(run, train_on=TrainOn(0, 5))
+        run.wait(20.0)
+        version = run.version
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 40)
+        assert run.version >= version + 5
 
 
 def test_a_link_that_is_mended_in_time_costs_no_sample():
@@ -155,6 +174,16 @@ def test_commits_go_on_from_the_donors_that_the_leader_can_call():
         assert run.leader == leader
 
 
+def test_a_commit_comes_from_the_one_donor_that_answers_though_it_is_no_relay():
+    with story(homes=tuple(range(4)), checkpoint_every_s=1.0) as run:
+        relays = run.site.posts[run.leader].program.leader._broadcaster.relays
+        stagers = sorted(run.site.of("stager"), key=lambda post: run.stager_id(post.name) in relays)
+        for post in stagers[1:]:
+            run.hold(WantSnapshot, sender="keeper", to=post.name)
+        for _ in range(3):
+            run.until("there is a commit", lambda last=run.committed: run.committed > last, 15)
+
+
 @pytest.mark.parametrize("fault", ["restart", "pause"])
 def test_a_stager_that_cannot_call_the_leader_joins_by_way_of_a_standby(fault):
     with story() as run:
@@ -194,6 +223,24 @@ def test_a_drain_waits_for_a_trainer_that_catches_up_and_for_a_link_that_lives(f
     statuses, machine = [status(1), status(2, replicas=0, unseen=8, **fields)], Drain(Config())
     awaited = {each.stager: Mock(status=each, **{"member.name": "node"}) for each in statuses}
     assert [machine.has_left_stagers(awaited, statuses, now) for now in (0, 100)] == [False, gives_up]
+
+
+@pytest.mark.parametrize(("unseen", "takers", "gives_up"), [(8, 1, True), (7, 1, False), (8, 0, False)])
+def test_a_drain_gives_up_only_samples_that_stand_still_while_a_trainer_could_take_them(
+    unseen, takers, gives_up
+):
+    machine = Drain(Config())
+    for now, held, ends in (0, 8, False), (100, unseen, gives_up):
+        awaited = {2: Mock(status=status(2, active=0, replicas=0, unseen=held), **{"member.name": "node"})}
+        assert machine.has_left_stagers(awaited, [status(1)] * takers, now) == ends
+
+
+@pytest.mark.parametrize(("fill", "gives_up"), [(0.0, True), (1.0, False)])
+def test_a_drain_gives_up_a_feeders_samples_only_while_a_stager_has_room(fill, gives_up):
+    machine, feeder = Drain(Config()), Mock(unanswered_s=100)
+    feeder.name = "sim"
+    ends = [machine.has_left_feeders([feeder], [status(1, fill=fill)], now) for now in (0, 100)]
+    assert ends == [False, gives_up]
 
 
 def test_a_block_that_is_slow_to_arrive_is_answered_meanwhile():

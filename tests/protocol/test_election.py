@@ -1,4 +1,4 @@
-"""A standby whose leader falls silent."""
+"""A standby whose leader falls silent. Keepers do not take turns for ever (I18)."""
 
 import pytest
 from msgspec import msgpack

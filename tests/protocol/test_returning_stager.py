@@ -3,10 +3,10 @@
 It must have that round's mean before the next version is decided, or else wait rounds more for a donor.
 """
 
-from headrace.core.messages import Assignment, Slice, Update, WantSlices
+from headrace.core.messages import Assignment, Plan, Slice, Update, WantSlices
 from headrace.core.records import Decision
 from headrace.protocol.round.allreduce import AllReduce, Assigned, LinkRestored, Received
-from headrace.protocol.round.attempt import MEAN
+from headrace.protocol.round.attempt import MEAN, Send
 from tests.protocol.machines import MODEL, grid
 from tests.protocol.rig import filled
 from tests.protocol.script import Run, story
@@ -48,6 +48,14 @@ def test_it_is_sent_the_mean_of_that_round_once_it_answers_and_has_nothing_to_as
 def test_it_asks_at_once_though_it_has_only_just_heard_the_plan():
     with story(compute_s=0.5) as run:
         gets_update(run, come_back_just_before_a_decision(run), within_s=0.02)
+
+
+def test_a_plan_that_it_has_only_just_heard_is_no_sign_that_the_mean_is_arriving():
+    routes, left_out = grid(3, suspected=(3,)), AllReduce(3)
+    for decision, plan in (Decision(0, restores=0), Plan(1, [0], [(1, 1)])), (Decision(1, attempt=1), None):
+        assignment = filled(Assignment, decision=decision, plan=plan, patience_s=0.08)
+        effects = left_out.step(Assigned(assignment, routes, 0), 10.0)
+    assert any(isinstance(each, Send) and isinstance(each.message, WantSlices) for each in effects)
 
 
 def test_it_asks_again_if_its_link_breaks_with_the_request_on_it():

@@ -1,4 +1,4 @@
-"""Earlier checkpoints never cost a commit, and a full disk costs only those that it must."""
+"""Earlier checkpoints never cost a commit, and a full disk costs only those that it must (C3)."""
 
 from contextlib import contextmanager
 

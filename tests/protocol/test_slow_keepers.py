@@ -1,7 +1,9 @@
-"""A keeper that is heard, but late."""
+"""A keeper that is heard, but late. Keepers do not take turns over that (I18)."""
 
 from itertools import pairwise
 from types import SimpleNamespace
+
+import pytest
 
 from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
@@ -66,6 +68,17 @@ def test_a_leader_that_was_found_slow_leaves_its_successor_alone_for_longer_in_a
         if ReadStore in deposed.step(KeeperTicked(False, False, True), now):
             break
     assert round(now) == 21
+
+
+@pytest.mark.parametrize("was_deaf", [False, True])
+def test_one_that_led_without_hearing_the_trainers_leaves_a_slow_successor_alone(was_deaf):
+    deposed, pointer = Standby(), CommitPointer(12, 5, 0)
+    deposed.read(LAST_HEARD)
+    deposed.step(SwapEnded(43))
+    deposed.peers.step(HeartbeatHeard(Heartbeat(0, True, pointer, 0), same_link=False), 1.0)
+    assert StepDown in deposed.step(KeeperTicked(False, was_deaf, True), 1.0)
+    times = hear(deposed.peers, 30, {0}, 0, leads=(pointer, LeaderReach()))
+    assert any(ReadStore in deposed.step(KeeperTicked(False, False, True), now) for now in times) != was_deaf
 
 
 def test_heartbeats_go_out_during_a_turn_of_the_loop_in_which_no_timer_fires():

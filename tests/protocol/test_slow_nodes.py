@@ -1,4 +1,4 @@
-"""Who is blamed for late slices, and for how long."""
+"""Who is blamed for late slices, and for how long (I11)."""
 
 from itertools import groupby
 from random import Random

@@ -1,4 +1,4 @@
-"""A save takes far longer than `lost_after_s`, and its trainer is silent meanwhile (P4)."""
+"""A save takes far longer than `lost_after_s`, and its trainer is silent meanwhile (P4, I18)."""
 
 import pytest
 

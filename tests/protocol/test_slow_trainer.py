@@ -16,6 +16,16 @@ def test_one_that_is_half_as_fast_still_contributes_though_its_batches_cannot_sh
             run.until("it contributes", lambda: "trainer-0" in run.contributors(run.version))
 
 
+def test_the_far_slower_of_two_does_not_set_the_pace_and_still_contributes():
+    with story(homes=(0, 1), batch=2, put_samples=8, compute_s=0.1) as run:
+        run.loop("trainer-0").slowness = 5
+        run.wait(3.0)
+        first = run.version
+        run.wait(5.0)
+        assert run.version - first > 2 * 5.0 / 0.5
+        assert any("trainer-0" in run.contributors(version) for version in range(first, run.version))
+
+
 def test_it_does_not_take_a_late_gradient_for_a_sign_that_it_is_in_step():
     """Seed 199. It began at once on each update, and so was late for every round."""
     trainer = Trainer(version=1)

@@ -1,4 +1,4 @@
-"""One compare-and-swap whose answer is lost (I1)."""
+"""One compare-and-swap whose answer is lost (I1), or slow to come (I18)."""
 
 import pytest
 

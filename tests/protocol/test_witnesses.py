@@ -1,4 +1,8 @@
-"""Every keeper's disk is put back from a backup, so that only live processes know better (I1)."""
+"""Every keeper's disk is put back from a backup, so that only live processes know better (I1).
+
+A process that only slept through the close of an earlier run stops nothing (I18). An empty disk vouches
+for no other (C3).
+"""
 
 import copy
 import re
@@ -12,7 +16,7 @@ from headrace.core.records import MARKS, CommitPointer, EarlierRun, FileRef, Ter
 from headrace.protocol.log import peers as events
 from headrace.protocol.log.election import StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers, PeersTicked, WriteNote
-from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
+from headrace.protocol.log.swap import CompareAndSwap, ReadStore, StoreRead, SwapEnded
 from headrace.protocol.replica.first_weights import ANOTHER_RUN
 from headrace.storage.etcd.process import HEARING_S
 from tests.protocol.script import KEEPERS, story
@@ -156,6 +160,21 @@ def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, name, monk
         assert run.pointer.term == term and run.site.posts[run.leader].program.leader
 
 
+def test_the_pointer_passes_on_the_closes_that_the_leaders_machine_has_seen(after_a_close):
+    with story(homes=(0,)) as run:
+        assert run.pointer.earlier == (CLOSED,)
+
+
+@pytest.mark.parametrize(("earlier", "bids"), [((CLOSED,), True), ((), False)])
+def test_a_keeper_that_learns_only_from_etcd_that_its_witness_is_a_sleeper_bids(earlier, bids):
+    standby = Standby()
+    standby.step(StoreRead(None))
+    sleeper = said.Testimony.of("A sleeper", segment=800, founding=CLOSED.founding)
+    standby.peers.step(events.Testified(sleeper), 0.3)
+    assert ReadStore in standby.step(TICK, 1.0)
+    assert (CompareAndSwap in standby.read(replace(LAST_HEARD, founding=5, earlier=earlier))) == bids
+
+
 def test_a_trainer_of_an_earlier_run_is_dismissed_by_the_new_runs_stager(after_a_close):
     with story(homes=(0, 1)) as run:
         term, departure = run.pointer.term, run.loop("trainer-1").driver.machine.departure
@@ -197,6 +216,7 @@ def test_a_close_does_not_excuse_a_backup_of_the_same_run():
     peers = Peers(3, 0, CommitPointer(term=5, founding=CLOSED.founding), (CLOSED,))
     peers.step(events.Testified(said.Testimony.of("Stager far", term=6, founding=CLOSED.founding)), 0.0)
     assert peers.objection
+    assert not peers.testimony.is_a_sleepers(CLOSED.founding, [CLOSED])  # whoever made that list
 
 
 def test_an_empty_keeper_that_believed_a_sleeper_misleads_nobody_and_drops_only_that_word():
