@@ -86,3 +86,5 @@ These survived. Each now has a story that fails on its own assertion.
 | Two about donors that have failed | Going to a relay, or to another donor of the update, was enough in every story. | `test_broken_links.py` |
 | Three about when a drain's samples count as standing still | No story | `test_broken_links.py` |
 | A wait for samples that are out of reach is no stall of training on | Replays went on making versions meanwhile. | `test_broken_links.py` |
+
+A story of a silent link had been replaced by a test of the outlet alone, which shows its fix but not that a stager then sends little. Both are now there.

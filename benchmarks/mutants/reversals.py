@@ -260,4 +260,40 @@ REVERSALS = [
         fixed="committed_at - self._short_since >= FULL_FOR_S",
         before="True",
     ),
+    Reversal(
+        "I18",
+        "a stager that is left out of rounds hands its samples over in a drain",
+        fixed="if last_samples and rounds.suspected else []",
+        before="if False else []",
+    ),
+    Reversal(
+        "I18",
+        "a link that is silent has no room",
+        fixed="not (self.down or self._is_silent)",
+        before="not self.down",
+    ),
+    Reversal(
+        "I18",
+        "a drain takes back the batches of a trainer that has yet to apply what it was sent",
+        fixed="each.replica.version < view.version - 1",
+        before="each.replica.sent < view.version - 1",
+    ),
+    Reversal(
+        "I18",
+        "a drain takes back a laggard's batches for its neighbour",
+        fixed=" or any(each not in behind for each in self.active())",
+        before="",
+    ),
+    Reversal(
+        "I17",
+        "a row that is cut off from the leader alone is lent a relay",
+        fixed=" + self._lend_relays(join.member, relays, now)",
+        before="",
+    ),
+    Reversal(
+        "I12",
+        "new weights, and not only a retrain's, outdate a snapshot on its way",
+        fixed="restored_at, _ = run.assignment.recovery.restore if run.assignment else (0, 0)",
+        before="restored_at = run.assignment.joining.weights.retraining.version if run.assignment else 0",
+    ),
 ]

@@ -158,6 +158,14 @@ def test_nothing_more_is_shuffled_into_a_link_once_it_is_silent():
     assert outlet.has_room
 
 
+def test_little_is_shuffled_into_a_silent_link():
+    with story(homes=(0, 1)) as run:
+        run.hold(Block, sender="stager")
+        run.wait(12.0)
+        in_a_second = 24 / 0.2
+        assert 0 < sum(post.program._shuffler.passing_samples for post in run.site.of("stager")) < in_a_second
+
+
 def test_a_giver_is_paired_with_every_empty_consumer_in_turn():
     statuses = {1: status(1, active=0, unseen=8)} | {n: status(n) for n in range(2, 14)}
     handovers, stocks = Handovers(), Stocks(statuses)

@@ -1,4 +1,7 @@
-"""A leader that is cut off from most training nodes gives way to a keeper that they reach."""
+"""A leader that is cut off from most training nodes gives way to a keeper that they reach.
+
+Fewer nodes are reached through others, and so are not declared dead (I17).
+"""
 
 import pytest
 
