@@ -1,4 +1,4 @@
-"""A script's own weights replace trained ones at the user's word, once, as a new version (C4, I1, I12, I20)."""
+"""A script's own weights replace trained ones at the user's word, once (C4, I1, I12, I20)."""
 
 from contextlib import contextmanager
 
