@@ -13,7 +13,7 @@ from headrace.core.messages import (
     Verdict,
     WantBatch,
 )
-from headrace.core.records import Phase
+from headrace.core.records import Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.stager.samples.serving import DRAIN_VERSIONS
 from tests.protocol.rig import status
@@ -91,3 +91,24 @@ def test_they_are_held_by_a_trainer_that_was_sent_every_update_and_applies_them_
         run.until("the drain is over", lambda: run.pointer.phase in (Phase.CLOSING, Phase.CLOSED), 20)
         run.loop("trainer-1").update_s = 0.0
         run.close_and_audit()
+
+
+@pytest.mark.parametrize(("nodes", "away_s"), [(2, 6.5), (2, 8.0), (3, 8.0)])
+def test_they_go_to_and_fro_between_trainers_that_are_away_after_each_step(nodes, away_s):
+    with story(homes=tuple(range(nodes)), put_samples=4 * nodes) as run:
+        loops, steps = [run.loop(f"trainer-{n}") for n in range(nodes)], set()
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.site.posts["rank-0"].program.finishing, began = True, run.now
+        run.stop(patience_s=None, train_on=TrainOn(versions=1))
+
+        def has_drained() -> bool:
+            for n, loop in enumerate(loops):
+                if (n, len(loop.outcomes)) not in steps:
+                    is_first = all(each != n for each, _ in steps)
+                    steps.add((n, len(loop.outcomes)))
+                    loop.busy = "after", away_s * (1 + is_first * n / nodes)
+            return log_state.training_on_from is not None
+
+        run.until("the drain is over", has_drained, 30 * away_s)
+        assert run.now - began > 2 * away_s
+        assert "run_ended" not in run.close_and_audit().ledger.totals()["dropped"]

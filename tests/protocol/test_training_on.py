@@ -191,3 +191,12 @@ def test_training_on_outlasts_an_outage_or_is_cut_unless_its_trainers_left(fault
         run.until("it has closed", lambda: run.pointer.attendance, 60)
         assert (run.version >= began + VERSIONS) is is_whole
         assert FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut is is_cut
+
+
+@pytest.mark.parametrize("patience_s", [10.0, 30.0, 45.0])
+def test_training_on_that_a_stop_asks_for_and_that_never_begins_is_cut(patience_s):
+    with story(homes=(0,), checkpoint_every_s=0.5) as run:
+        run.kill("trainer-0")
+        run.stop(patience_s=patience_s, deadline_s=patience_s, train_on=TrainOn(versions=VERSIONS))
+        run.until("it has closed", lambda: run.pointer.attendance, 90)
+        assert FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut

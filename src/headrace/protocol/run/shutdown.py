@@ -248,7 +248,9 @@ class Shutdown:
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
             effects += self._give_up_training_on()
         if self._must_save(now):
-            if self.phase is ShutdownPhase.TRAINING_ON and self._has_stalled(now):
+            is_to_come = self.phase is ShutdownPhase.DRAINING and self._log_state.stop_train_on
+            is_owed = is_to_come or self.phase is ShutdownPhase.TRAINING_ON
+            if is_owed and (self._has_stalled(now) or self._absences.has_given_up):
                 effects += self._give_up_training_on()
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:

@@ -64,6 +64,12 @@ class BatchServer:
             if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):
                 return
             size, exact = self.batcher.usual_size(session), session.supply.exact
+            # Its stock was handed over in its absence. With replays in its hands, it would be gone again
+            # before it could use any that come back.
+            is_visiting = view.assignment.samples.last_samples and now < session.visits_until
+            is_short = buffer.ready < buffer.fresh_in(size) and waited_s < MIXED_AFTER_S
+            if is_visiting and is_short and len(view.members) > 1:
+                continue
             has_waited = waited_s > SHORT_BATCH_AFTER_S and not exact
             is_due = has_waited or view.assignment.samples.last_samples or buffer.fill > 0.5
             if exact and size > 1 and self._has_unlike_shapes():
