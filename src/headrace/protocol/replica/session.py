@@ -58,7 +58,6 @@ from headrace.protocol.replica.start_by import StartDeadline
 from headrace.protocol.replica.supply import Supply
 
 PROBE_AFTER_S = 1.0
-FEW_GRADIENTS = 8  # between two absences: a handover may not arrive in their time
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
     "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
@@ -86,8 +85,6 @@ class TrainerSession:
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
-        self._back_with: int | None = None  # its last gradient when it last came back from an absence
-        self.visits_until = 0.0  # if it is seldom there for long: when it would next count as absent
         self._told_fate: LeaveAnswer | None = None
         self.dismissed, self._testimony = False, attach.testimony
         self.speed = Speed()
@@ -188,7 +185,7 @@ class TrainerSession:
                 if self._is_probed:
                     self._longest_probe_s = max(self._longest_probe_s, now - self.heard_at)
                 if self._is_hung(run, now):
-                    self._note_return(run, now)
+                    self.speed.note_return(self.last_gradient, now + PROBE_AFTER_S + run.lost_after_s)
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
@@ -236,11 +233,6 @@ class TrainerSession:
             case ev.LinkLost(copying):
                 return self._on_link_lost(copying)
         return []
-
-    def _note_return(self, run: RunFacts, now: float) -> None:
-        before, self._back_with = self._back_with, self.last_gradient
-        if before is not None and self.last_gradient - before <= FEW_GRADIENTS:
-            self.visits_until = now + PROBE_AFTER_S + run.lost_after_s
 
     def _on_reassigned(self, run: RunFacts, node_time: float, now: float) -> Effects:
         self.replica.review(run)

@@ -27,6 +27,7 @@ FEWEST_SAMPLES = 2  # however long they take, since BatchNorm refuses one
 MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
 EXTENSION_AFTER_MISSES = MOST_MISSES_IN_A_ROW + 1
 EXTENSION_MARGIN, JOINING_MARGIN = 1.5, 1.25
+FEW_GRADIENTS = 8  # between two absences: a handover may not arrive in their time
 SKIP_AFTER_VERSIONS = 12  # that a trainer has lost to the run since it last loaded a snapshot
 
 
@@ -159,6 +160,8 @@ class Speed:
     began_on_time: bool = False  # its latest gradient
     misses: int = 0  # in a row
     too_slow: bool = False  # it has missed a round that it began on time, and not made one since
+    back_with: int | None = None  # its last gradient when it last came back from an absence
+    visits_until: float = 0.0  # if it is seldom there for long: when it would next count as absent
 
     def extension_s(self, lag: int, usual_s: float, is_awaited: bool) -> float:
         """The deadline extension that it needs, if it is outpaced or has missed several rounds in a row."""
@@ -178,6 +181,11 @@ class Speed:
     def note_hit(self) -> None:
         self.misses, self.too_slow, self.backlog.is_outpaced = 0, False, False
         self.joining.note_hit()
+
+    def note_return(self, last_gradient: int, absent_at: float) -> None:
+        if self.back_with is not None and last_gradient - self.back_with <= FEW_GRADIENTS:
+            self.visits_until = absent_at
+        self.back_with = last_gradient
 
     def note_miss(self) -> None:
         self.too_slow |= self.began_on_time

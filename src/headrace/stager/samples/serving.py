@@ -66,7 +66,7 @@ class BatchServer:
             size, exact = self.batcher.usual_size(session), session.supply.exact
             # Its stock was handed over in its absence. With replays in its hands, it would be gone again
             # before it could use any that come back.
-            is_visiting = view.assignment.samples.last_samples and now < session.visits_until
+            is_visiting = view.assignment.samples.last_samples and now < session.speed.visits_until
             is_short = buffer.ready < buffer.fresh_in(size) and waited_s < MIXED_AFTER_S
             if is_visiting and is_short and len(view.members) > 1:
                 continue
