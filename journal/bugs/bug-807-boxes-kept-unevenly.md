@@ -44,3 +44,11 @@ and `test_turns_for_slots_come_round_evenly_in_c` in `tests/producer/test_ring.p
 runs out of time before its last boxes, since its plan was made from that earlier step.
 
 **A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.
+
+## It shows again
+
+Since targets come first (bug 2020), the script gives 0.19 to 0.23 for the last ninth against 0.28, and on busy cores gave 0.08 against 0.14. Release cc3b1b97 is even to within 1.15. The bug is open.
+
+A record of each step showed the plan to be even at a steady pace. The loss comes from three kinds of step. The first has no plan. The second owes targets to all the first boxes, and may have no time left for the last. And one that is 45% slower than the step before, which a shared core does, lost its last third.
+
+To hold back a quarter more for puts with no turn was tried, on a clock that counts calls. It kept a fifth less of everything, and was no more even: 0.09 against 0.17, for 0.11 against 0.21. To plan with what the targets leave had swung before (bug 2020). A fix would have to lower the cutoff as a step turns out slow, and was not attempted. `tests/known/faults/slow_step_loses_its_last_boxes.py` shows it.
