@@ -1,5 +1,6 @@
 """Lightning and Accelerate scripts do here what they do alone. The trainer is in the test's own process."""
 
+import csv
 import threading
 from pathlib import Path
 from types import SimpleNamespace
@@ -446,3 +447,66 @@ def test_a_plateau_misses_no_step_at_a_resume(run, stop):
     expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=3, max_steps=10)
     assert sorted({*module.moves}) == [step for step in (3, 6, 9) if step >= stop]
     assert torch.equal(module.layer.weight, expected.layer.weight)
+
+
+@pytest.mark.parametrize(
+    ("when", "monitor"), [("validating", None), ("validating", "error"), ("writing", None)]
+)
+@pytest.mark.parametrize("last", [True, "link", "the script's own"])
+def test_a_main_trainer_that_was_replaced_unawares_spares_its_successors_file(
+    run, tmp_path, when, monitor, last
+):
+    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+
+    (folder := tmp_path / "saved").mkdir()
+
+    def take_over():
+        (folder / "last.ckpt").unlink(missing_ok=True)
+        (folder / "last.ckpt").write_text("version 99")
+        theirs = [ModelCheckpoint(folder, monitor=monitor, mode="max", save_last=last) for _ in savers]
+        for each in theirs:
+            each.last_model_path = str(folder / "last.ckpt")
+        CheckpointLists(Run.open(run.options["run"]), theirs, 1).publish(99)
+
+    class Pausing:
+        def __reduce__(self):
+            take_over()
+            return int, ()
+
+    class Replaced(Validated):
+        def on_validation_epoch_end(self):
+            if when == "validating" and self.global_step == 4:
+                take_over()
+            if not savers:
+                self.trainer.save_checkpoint(folder / "last.ckpt")
+
+        def on_save_checkpoint(self, checkpoint):
+            checkpoint["pause"] = Pausing() if when == "writing" and self.global_step == 4 else None
+
+    savers = (
+        []
+        if last == "the script's own"
+        else [ModelCheckpoint(folder, monitor=monitor, mode="max", save_last=last)]
+    )
+    fitter = run.fitter(
+        max_steps=4, val_check_interval=2, enable_checkpointing=bool(savers), callbacks=savers[:]
+    )
+    fitter.fit(Replaced(), headrace.Loader(4), VALIDATION)
+    assert (folder / "last.ckpt").read_bytes() == b"version 99" and not [*folder.glob(".*")]
+
+
+def test_a_main_trainer_that_was_replaced_unawares_keeps_to_the_columns_of_its_successors_log(run, tmp_path):
+    path = tmp_path / "fixed" / "metrics.csv"
+
+    class Replaced(Validated):
+        def on_validation_epoch_end(self):
+            self.logger.save()
+            if self.global_step == 4:
+                path.write_text("other,step\n0.25,99\n")
+
+    logger = L.pytorch.loggers.CSVLogger(tmp_path, name="", version="fixed")
+    run.fitter(max_steps=4, val_check_interval=2, logger=logger).fit(
+        Replaced(), headrace.Loader(4), VALIDATION
+    )
+    rows = [(row["other"], row.get("error")) for row in csv.DictReader(path.read_text().splitlines())]
+    assert rows == [("0.25", ""), ("", "0.0")]

@@ -10,6 +10,7 @@ import os
 import signal
 from collections import deque
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import torch
@@ -177,10 +178,14 @@ class LightningStrategy(RankedStrategy):
         count_epochs(lightning, trainer.version - 1, at_least=epoch)  # the step's rest belongs to its epoch
         return returned
 
-    def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
+    def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None) -> None:
         began_with = self._began_with if "optimizer_states" in checkpoint else {}
         marks = {RUN_KEY: self._mark, BEGAN_WITH_KEY: began_with}
-        super().save_checkpoint(checkpoint | marks, *arguments, **options)
+        write = partial(super().save_checkpoint, checkpoint | marks, storage_options=storage_options)
+        if self.trainer and self._lists and self.is_global_zero:
+            self._lists.save(write, filepath, self.trainer.version, self.checkpoint_io)
+        else:
+            write(filepath)
         if self.trainer:
             self._share_lists(self.trainer.version)
 

@@ -9,13 +9,17 @@ become the main one, and when the fit ends.
 import copy
 import logging
 import os
-from pathlib import PurePath
+from collections.abc import Callable
+from pathlib import Path, PurePath
 from typing import Any
 from weakref import WeakSet
 
 import torch
+from fsspec.core import url_to_fs
+from fsspec.implementations.local import LocalFileSystem
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
+from lightning.pytorch.plugins.io import CheckpointIO, TorchCheckpointIO
 
 from headrace.core.run import Run
 
@@ -53,11 +57,12 @@ class CheckpointLists:
             for each in callbacks
             if isinstance(each, ModelCheckpoint)
         }
+        self.makes_links = any(each.save_last == "link" for each in self._callbacks.values())
         self._at_first = self.states()
         self._known: tuple[int, int] | None = None  # the stamp of the file that the callbacks agree with
         self._found = self._stamp()  # of the file as this fit began, which may be an earlier stage's
-        if self._callbacks:
-            self._folder.mkdir(exist_ok=True)
+        self._published = self._found  # as this trainer last wrote it
+        self._folder.mkdir(exist_ok=True)
 
     @property
     def best_files(self) -> list[str]:
@@ -67,16 +72,39 @@ class CheckpointLists:
         states = self._read()[1].values()
         return any(str(path) in (each["best_model_path"], *each["best_k_models"]) for each in states)
 
+    def is_superseded(self, version: int) -> bool:
+        """Whether another main trainer has saved a later version since this fit began."""
+        return self._stamp() not in (self._found, self._published) and version < self._read()[0]
+
+    def save(self, write: Callable[[Any], None], path: Any, version: int, io: CheckpointIO) -> None:
+        """Never over a successor's file. A trainer may pause as it writes, so it asks again after that."""
+        fs, place = url_to_fs(str(path))
+
+        def is_taken() -> bool:
+            return self.is_superseded(version) and fs.exists(place)
+
+        if is_taken():
+            return
+        if not (type(io) is TorchCheckpointIO and isinstance(fs, LocalFileSystem)):
+            return write(path)  # it may write later, or more than one file
+        draft = Path(place).with_name(f".{self._id}.draft")
+        try:
+            write(draft)
+            if not is_taken():
+                draft.replace(place)
+        finally:
+            draft.unlink(missing_ok=True)
+
     def publish(self, version: int) -> None:
         """A trainer that was paused may still take itself for the main one, and must not undo later lists."""
         written_at, states = self._read()
         if version < written_at:
             self.adopt()
-        elif self._callbacks:
+        else:
             lists = version, states | self.states(), self._owner, self._beginnings
             torch.save(lists, draft := self._folder / f"{self._id}.draft")
             os.replace(draft, self._path)
-            self._known = self._stamp()
+            self._known = self._published = self._stamp()
 
     def refresh(self) -> None:
         """For the main trainer, whose predecessor may have saved after handing over."""

@@ -4,10 +4,13 @@ Each would otherwise open a log of its own, and a `CSVLogger` would delete the m
 logs meanwhile is kept, and is logged if this trainer turns out to be the main one.
 """
 
+import csv
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from operator import attrgetter
+from pathlib import Path
 from typing import Any
 
 from lightning.pytorch.utilities import rank_zero_only
@@ -38,6 +41,21 @@ class ShutLoggers:
     def _keep(self, call: Callable[[], Any]) -> Any:
         """The script may go on using what it took from a logger in its set-up."""
         return call() if self._kept is None else self._kept.append(call)
+
+
+def take_over_csv(logger: Any, step: int) -> None:
+    """Opening it would delete what the last main trainer wrote. And that one may not know yet, and write."""
+    if (earlier := Path(logger.log_dir, "metrics.csv")).exists():
+        earlier.replace(earlier.with_stem(f"metrics-before-{step}"))
+    logger.experiment.save = partial(_save_by_its_header, logger.experiment)
+
+
+def _save_by_its_header(writer: Any) -> None:
+    """Lightning takes a file's columns for those that it has written itself."""
+    if writer.metrics:
+        with suppress(FileNotFoundError), writer._fs.open(writer.metrics_file_path, "r", newline="") as file:
+            writer.metrics_keys = next(csv.reader(file), [])
+    type(writer).save(writer)
 
 
 class _Later:

@@ -3,7 +3,6 @@
 tests/trainer/test_framework_names.py rules on every name that the strategy inherits.
 """
 
-from pathlib import Path
 from typing import Any
 
 import lightning.pytorch as pl
@@ -16,7 +15,7 @@ from lightning.pytorch.utilities import rank_zero_only
 from headrace.trainer.frameworks import lightning_refusals as refusals
 from headrace.trainer.frameworks.callers import is_called_by
 from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
-from headrace.trainer.frameworks.lightning_loggers import ShutLoggers
+from headrace.trainer.frameworks.lightning_loggers import ShutLoggers, take_over_csv
 from headrace.trainer.frameworks.turns import BarrierCount
 from headrace.trainer.loop.trainer import Trainer
 
@@ -104,8 +103,16 @@ class RankedStrategy(SingleDeviceStrategy):
     def _refresh_lists(self) -> None:
         if self._lists and self.is_global_zero:
             self._lists.refresh()
+            if self.trainer and self._lists.makes_links:  # which Lightning does without asking the strategy
+                self._resign_if_replaced(self.trainer.version)
+
+    def _resign_if_replaced(self, version: int) -> None:
+        """No version may have told it yet, as after a pause or a long validation."""
+        if self._lists and self.is_global_zero and self._lists.is_superseded(version):
+            self._set_main(False)
 
     def _share_lists(self, version: int) -> None:
+        self._resign_if_replaced(version)
         if self._lists and self.is_global_zero:
             self._lists.publish(version)
         elif self._lists:
@@ -117,14 +124,13 @@ class RankedStrategy(SingleDeviceStrategy):
 
     def _set_main(self, main: bool) -> None:
         self._set_rank(0 if main else self._number_in_team or 1)
-        if not main:
-            return
         self._refresh_lists()
+        if not self.is_global_zero:
+            return
         lightning = self._module.trainer
         for logger in lightning.loggers:
-            # It would delete what the last main trainer wrote.
-            if isinstance(logger, CSVLogger) and (earlier := Path(logger.log_dir, "metrics.csv")).exists():
-                earlier.replace(earlier.with_stem(f"metrics-before-{lightning.global_step}"))
+            if isinstance(logger, CSVLogger):
+                take_over_csv(logger, lightning.global_step)
         if not self._has_been_main:
             self._has_been_main = True
             _log_hyperparams(lightning)

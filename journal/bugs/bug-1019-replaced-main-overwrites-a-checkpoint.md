@@ -1,0 +1,21 @@
+# Bug 1019: a main trainer that had been replaced wrote old weights over `last.ckpt`
+
+**How it showed.** Under Lightning, the main trainer was paused in a validation, or that took 20 s. The other took over and saved version 344. The first then saved version 60 to the same file.
+In the same way two trainers wrote one `metrics.csv`, each by its own columns.
+
+**Who found it.** Independent testing.
+
+**Cause.** Only a version tells a trainer that it is no longer the main one, and none is read during a validation.
+
+**Fix.** The lists of checkpoints already had the version of the latest save. A trainer that finds a later one there, written by another during this fit, overwrites no file, and stops being rank zero.
+It writes to a draft and asks again before renaming that, since it can be paused as it writes. A `CSVLogger` reads the file's header before it appends.
+
+**Options and wrong guesses.** Resigning as soon as another has taken over looked plainer. But if every validation outlasts `lost_after_s`, each trainer is replaced before it saves, and nobody ever would.
+So a file with a new name is still written, and can stay beside those that `save_top_k` allows. A lock around the write would let a paused trainer stop its successor.
+Guarding the strategy's save missed `save_last="link"`, which Lightning does by itself, so there the trainer resigns first.
+
+**Cost.** The lists are kept even with no `ModelCheckpoint`. A trainer that is killed as it saves can leave a hidden draft.
+
+**What is left.** A pause between that last look and the rename, or during a write to a remote store or through another `CheckpointIO`. Accelerate's saves and a plain loop's have no such guard.
+
+**Test.** Both `test_a_main_trainer_that_was_replaced_unawares...` in `tests/system/test_frameworks_as_alone.py`.
