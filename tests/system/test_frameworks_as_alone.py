@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader
 import headrace
 from headrace import HeadraceError
 from headrace.core.run import Run
-from headrace.trainer.frameworks.turns import BarrierCount
+from headrace.trainer.frameworks.turns import BarrierCount, SavedVersions
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
@@ -510,3 +510,26 @@ def test_a_main_trainer_that_was_replaced_unawares_keeps_to_the_columns_of_its_s
     )
     rows = [(row["other"], row.get("error")) for row in csv.DictReader(path.read_text().splitlines())]
     assert rows == [("0.25", ""), ("", "0.0")]
+
+
+@pytest.mark.parametrize("how", ["save", "save_model", "save_state", "automatic"])
+def test_accelerate_writes_over_no_later_version_than_its_own(run, tmp_path, how):
+    accelerator, model, optimizer, loader, _ = prepared(run)
+    (folder := tmp_path / "project").mkdir()
+    accelerator.project_configuration.set_directories(str(folder))
+    accelerator.project_configuration.automatic_checkpoint_naming = how == "automatic"
+    place, files = folder / "checkpoints", []
+    saves = {
+        "save": lambda: accelerator.save(model.state_dict(), place),
+        "save_model": lambda: accelerator.save_model(model, place),
+    }
+    for batch in loader:
+        accelerator.backward(model(batch["x"]).mean())
+        optimizer.step()
+        saves.get(how, lambda: accelerator.save_state(place))()
+        files.append({path: path.read_bytes() for path in folder.rglob("*") if path.is_file()})
+        if accelerator.trainer.version == 2:  # a successor saves version 4 there
+            turn = "writing" if how == "save" else "saving"
+            assert SavedVersions(Run.open(run.options["run"])).claim(turn, place, 4)
+    accelerator.trainer.close()
+    assert files[0] != files[1] == files[2] != files[3]

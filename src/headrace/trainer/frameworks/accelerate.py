@@ -21,7 +21,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
-from headrace.trainer.frameworks.turns import BarrierCount
+from headrace.trainer.frameworks.turns import BarrierCount, SavedVersions
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
@@ -113,6 +113,9 @@ class Accelerator(AmongTrainers):
             if naming.automatic_checkpoint_naming:
                 numbers = [path.name.removeprefix("checkpoint_") for path in folder.glob("checkpoint_*")]
                 naming.iteration = max([naming.iteration, *(int(n) + 1 for n in numbers if n.isdecimal())])
+            if not self._may_write("saving", folder if naming.automatic_checkpoint_naming else output_dir):
+                latest = folder / f"checkpoint_{naming.iteration - 1}"
+                return latest if naming.automatic_checkpoint_naming else Path(output_dir)
             place = super().save_state(output_dir, *arguments, **options)
         self._saved_draws.add(_random_state())
         return place
@@ -160,6 +163,7 @@ class Accelerator(AmongTrainers):
         scheduler = self._schedulers[0].scheduler if self._schedulers else None
         trainer = Trainer(model, optimizer, scheduler, scaler=self.scaler, **self._trainer_options)
         self._progress = BarrierCount(trainer._run, trainer.id)
+        self._saved_versions = SavedVersions(trainer._run)
         self._mark = origin.mark_of(trainer._run, self._trainer_options)
         return trainer
 

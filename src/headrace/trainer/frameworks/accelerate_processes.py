@@ -16,7 +16,7 @@ from accelerate.tracking import GeneralTracker
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks.callers import is_called_by
-from headrace.trainer.frameworks.turns import BarrierCount, taking_turns
+from headrace.trainer.frameworks.turns import BarrierCount, SavedVersions, taking_turns
 from headrace.trainer.loop.trainer import Trainer
 
 # By these, Accelerate would take the trainers for a process group, which no member may leave or join.
@@ -63,6 +63,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         self.trainer: Trainer | None = None
         self._run_directory = run
         self._progress: BarrierCount | None = None
+        self._saved_versions: SavedVersions | None = None
         self._loops = 0  # over a Loader, that are under way
         self._left_saves: list[Callable[[], None]] = []  # to the main trainer, since the latest batch came
         self._has_not_waited = False  # though the script asked it to, since the latest loop began
@@ -171,7 +172,16 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         if self.is_main_process:
             super().print(*arguments, **options)
 
-    def _write(self, turn: str, place: Any, write: Callable[[], None]) -> None:
+    def _may_write(self, turn: str, place: Any) -> bool:
+        """A main trainer may have been replaced without knowing it, in a pause or a long validation."""
+        versions, trainer = self._saved_versions, self.trainer
+        return not (versions and trainer) or versions.claim(turn, place, trainer.version)
+
+    def _write(self, turn: str, place: Any, save: Callable[[], None]) -> None:
+        def write() -> None:
+            if self._may_write(turn, place):
+                save()
+
         if self.trainer and not (self._loops or self._is_over):
             with self._taking_turns(turn):  # after a `break`, or between epochs
                 is_mains = self._progress and self._progress.note_file(place, self.trainer._decision.main)

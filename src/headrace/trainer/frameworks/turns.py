@@ -5,6 +5,7 @@ No other user can open that directory, and so none can hold a lock.
 """
 
 import fcntl
+import json
 import logging
 import math
 import os
@@ -22,6 +23,7 @@ from headrace.core.run import Run
 log = logging.getLogger(__name__)
 
 PATIENCE_S, RETRY_S = 300.0, 0.05  # the other may be frozen for good
+MOST_PATHS = 256
 _turns: set[tuple[int, str]] = set()  # that this process has, each with its thread
 
 
@@ -79,6 +81,34 @@ class BarrierCount:
 
     def _is_behind(self, path: Path) -> bool:
         return _barriers_of(path) < self._passed
+
+
+class SavedVersions:
+    """The version that was last saved to each path, so that a trainer that lags writes over no later one."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        self._found = {at: self._read(at) for at in ("saving", "writing")}  # which a crash may have undone
+
+    def claim(self, at: str, place: object, version: int) -> bool:
+        """In that turn: whether to write there."""
+        if not isinstance(place, str | os.PathLike):
+            return True
+        saved = self._read(at)
+        last = saved.pop(path := os.fsdecode(os.path.realpath(place)), -1)
+        if last > version and last != self._found[at].get(path) and os.path.exists(path):
+            return False
+        with suppress(OSError):
+            self._file(at).write_text(json.dumps([*saved.items(), (path, version)][-MOST_PATHS:]))
+        return True
+
+    def _read(self, at: str) -> dict[str, int]:
+        with suppress(OSError, ValueError):
+            return dict(json.loads(self._file(at).read_text()))
+        return {}
+
+    def _file(self, at: str) -> Path:
+        return _lock_file(self._run, at).with_suffix(".versions")
 
 
 def _barriers_of(path: Path) -> float:
