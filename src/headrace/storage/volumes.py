@@ -32,6 +32,11 @@ def is_on_volume(directory: Path, noted: bytes) -> bool:
     return not noted or (source == here and not (machine and set(machine).isdisjoint(this_machine)))
 
 
+def is_on_another_disk(directory: Path, noted: bytes) -> bool:
+    """Only if both are local. A shared file system may go by another name on each machine."""
+    return b"/" in noted and b"/" in volume_of(directory) and not is_on_volume(directory, noted)
+
+
 def _mount_of(directory: Path) -> tuple[bytes, bytes]:
     """The kind and the source of the uppermost mount that it lies in."""
     path, found = directory.resolve(), {}
