@@ -8,7 +8,8 @@ from unittest.mock import Mock
 import pytest
 
 from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, forget_stop, try_to_write
-from headrace.core.records import Phase
+from headrace.client.outcome import RunState, outcome_of
+from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch import record, starts
 from headrace.launch.rundir import create_run
@@ -72,3 +73,38 @@ def test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file(tmp_path, monk
     (notes := NodeNotes(tmp_path, lambda: None)).conclude(child)
     step = SimpleNamespace(code=notes.exit_status, _notes=lambda _: {})
     assert [role for role in ("keeper", "trainer") if Nodes.failure(step, role)] == [name.partition("-")[0]]
+
+
+@pytest.mark.parametrize(
+    ("later_s", "phase", "jobs", "holds"),
+    [
+        (-5, Phase.DRAINING, {"1": False}, True),
+        (-5, Phase.RUNNING, {"1": False}, True),
+        (5, Phase.DRAINING, {"1": False}, False),
+        (-5, None, {}, False),
+        (-5, Phase.CLOSED, {"2": False}, False),  # a later command of its own script
+    ],
+)
+def test_a_job_that_was_queued_at_a_stop_sees_it_through(run, monkeypatch, later_s, phase, jobs, holds):
+    ExitsWriter(run, Exits()).hand_on(jobs=jobs)
+    (mark := run.directory / STOP_FILE).touch()
+    monkeypatch.setattr(job, "phase_on_disk", lambda _: phase)
+    allocation = Mock(id="2", requeues=0, submitted_at=Mock(return_value=mark.stat().st_mtime + later_s))
+    job._first_launch(run, allocation, Mock(training=[]))
+    assert mark.exists() == holds
+
+
+def test_a_refused_job_leaves_a_run_that_was_stopped_in_its_pause_finished(run, monkeypatch):
+    close = FileRef("segment", 3, 0, 0)
+    pointer = Mock(phase=Phase.CLOSED, segment=close)
+    monkeypatch.setattr("headrace.client.outcome.latest_pointer", lambda _: pointer)
+    monkeypatch.setattr("headrace.client.outcome.was_any_queued", lambda *_: False)
+    (paused := ExitsWriter(run, Exits(job="1"))).hand_on(jobs={"1": False}, goes_on=True)
+    paused.note(close=close, paused=True, final=True, is_simulating=True)
+    (run.directory / STOP_FILE).touch()
+    for number in "23":
+        forget_stop(run)
+        refused = ExitsWriter(run, Exits(job=number, earlier_close=close))
+        refused.hand_on(jobs=refused.lasting.jobs | {number: False})
+        refused.withdraw()
+        assert outcome_of(run).run is RunState.FINISHED

@@ -100,7 +100,9 @@ class ExitsWriter:
 
     def withdraw(self) -> None:
         """This launch has started nothing, so the record of the one before holds."""
-        self.exits = replace(before := self.before or Exits(), job=self.exits.job or before.job)
+        before = self.before or Exits()
+        was_stopped = self.lasting.jobs.get(before.job)  # which is looked up by the record's job
+        self.exits = before if was_stopped else replace(before, job=self.exits.job or before.job)
         self._write()
         self.exits, self.unwritten = replace(self.exits, final=True), None
 

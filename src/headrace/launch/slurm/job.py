@@ -136,10 +136,12 @@ def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
         )
     # Slurm may requeue a job that has never run, and that is a new one too.
     if is_new := not (allocation.requeues and allocation.id in jobs):
-        forget_stop(run)
-        begin_with_own_command(
-            run, options.training, submitted_at := allocation.submitted_at(), allocation.id
-        )
+        submitted_at = allocation.submitted_at()
+        # One that was in the queue at a stop only sees that stop through, as a requeued job does.
+        was_queued = allocation.id not in jobs and is_stop_asked(run.directory, submitted_at)
+        if not (was_queued and phase_on_disk(run) is not None):
+            forget_stop(run)
+            begin_with_own_command(run, options.training, submitted_at, allocation.id)
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
