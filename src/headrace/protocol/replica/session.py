@@ -17,6 +17,7 @@ from random import Random
 from msgspec.structs import replace
 
 from headrace.core.files import transfer_time_s
+from headrace.core.layout import ModelSpec
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -45,7 +46,7 @@ from headrace.core.messages import (
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
-from headrace.core.records import Phase, TrainerEvent, TrainerNews
+from headrace.core.records import FirstWeights, Phase, TrainerEvent, TrainerNews
 from headrace.core.retraining import CALLED_OFF
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
@@ -263,11 +264,11 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case SavedSoFar(saved, filled) if self.saving and self.saving.request.may_stream:
                 self._is_streaming = True
-                return [self._share_saved(self.saving, saved, filled)]
+                return [_share_saved(self.offer, self.saving, saved, filled)]
             case Saved() if self.saving:
                 # A part of a streamed share may be gone, so that is never taken for a new one.
                 saved = replace(message, checksum=None) if self._is_streaming else message
-                effects = [self._share_saved(self.saving, saved)]
+                effects = [_share_saved(self.offer, self.saving, saved)]
                 self.saving, self.has_begun_save, self._is_streaming = None, False, False
             case Leave(version, state):
                 self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
@@ -281,11 +282,6 @@ class TrainerSession:
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]
-
-    def _share_saved(self, asked: ev.SaveWanted, saved: Saved, filled: int | None = None) -> ev.ShareSaved:
-        save = asked.request
-        what = self.offer, save.source, save.weights
-        return ev.ShareSaved(save.share, asked.room, save.room, saved, *what, filled)
 
     def _is_expected(self, run: RunFacts) -> bool:
         """It was in the last round and is on its way to this one, which the leader assumes anyway."""
@@ -478,6 +474,13 @@ class TrainerSession:
 
     def _record_load(self, load: Load | Keep) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, "loaded", load.version, load.state)
+
+
+def _share_saved(
+    offer: tuple[ModelSpec, FirstWeights], asked: ev.SaveWanted, saved: Saved, filled: int | None = None
+) -> ev.ShareSaved:
+    save = asked.request
+    return ev.ShareSaved(save.share, asked.room, save.room, saved, offer, save.source, save.weights, filled)
 
 
 def _final(run: RunFacts) -> tuple[int, int] | None:
