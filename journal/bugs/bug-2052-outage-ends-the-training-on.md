@@ -10,6 +10,6 @@
 
 **Options.** To call every early end a cut would fail a loop that stops early on purpose.
 
-**Cost.** With a dead node the close comes up to 30 s later. A leader that takes over within 30 s of the last trainer's leaving has not heard of that, and reports a cut.
+**Cost.** With a dead node the close comes up to 30 s later. Only the leader knew of the leaving at first, and a tester's takeover made it a cut. Its stager now says so too, so both must be replaced within those 30 s for that.
 
 **Test.** `test_training_on_outlasts_an_outage_or_is_cut_unless_its_trainers_left` in `tests/protocol/test_training_on.py`.

@@ -26,9 +26,9 @@ The script cannot tell then, so it was not shown that the wrong step is undone. 
 A longer pause, or a death, would still let the wrong step through.
 
 **A third attempt, for a peer whose gradients are slow.** [Bug 8007's fix](bug-8007-slow-one-of-two.md) let the quicker of two run ahead, so a much slower peer came back by a snapshot after every gradient, and checked nothing.
-Its stager now says when it is *swamped*: it has all the updates that may wait for it, in the middle of a gradient that has taken under twice its last. No round is planned while that leaves one node that is not.
+Its stager now says when it is *swamped*: it has all the updates that may wait for it, in the middle of a gradient that has taken under twice its usual time. That was at first its last gradient's, and a tester's second pause then stopped the run for 12 s. No round is planned while that leaves one node that is not.
 Unlike the second attempt, this waits for no pause. The cost: the quicker makes at most a backlog of updates, 16 or more if there is memory, for each gradient of the slower.
 The first rule wanted all of a node's replicas swamped, and two slow ones then took turns at loading snapshots. Test: `test_a_much_slower_peer_computes_every_step_though_the_log_is_short`, which saw 10 to 36 snapshots in 20 s before.
 
-The pause stays, and so does a peer that is slow at applying updates, or a gradient that takes over twice the one before. To confirm a digest only by a node that computed it is what `disputes.py` does already.
+The pause stays, and so does a peer that is slow at applying updates, or a gradient that takes over twice the usual. To confirm a digest only by a node that computed it is what `disputes.py` does already.
 The trouble is what to do with a step that nobody can confirm any longer: to commit it, to undo all since, or never to have gone on. Only updates that are kept on a disk would avoid all three, and then only for a peer that lives.

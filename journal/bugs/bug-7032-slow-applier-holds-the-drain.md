@@ -6,7 +6,7 @@
 
 **Cause.** A laggard's batches were taken back only if updates had yet to be sent to it. With a long log, all had been.
 
-**Fix.** The version that it has reached counts. That alone left the same wait where a quick trainer shares its node, since such a node is no laggard. So a neighbour that is in step is reason enough.
+**Fix.** The version that it has reached counts. That alone left the same wait where a quick trainer shares its node, since such a node is no laggard. So a neighbour that is in step is reason enough. Batches of replays alone are left, or such a trainer would be locked out of training on, as a tester suspected.
 
 **Cost.** A trainer that is two versions behind in a drain may compute one batch in vain.
 

@@ -26,7 +26,7 @@ Repeating the test also showed that a stager which came before its only keeper n
 ## A keeper that sees the others' directories
 
 **Fix.** One that was started by hand looks at them every second. If they show a close that was not there at its start, and no other keeper holds its lock, it exits with 3, since its copy is not whole.
-The close at its start must not count, or a keeper that came first for a resume would leave. On separate disks it still waits, as its copy may be needed.
+The close at its start must not count, or a keeper that came first for a resume would leave. Nor must one that it has gone past, which a tester found on its own slow disk. On separate disks it still waits, as its copy may be needed.
 
 **Test.** `test_a_keeper_ends_once_the_disks_show...` in `tests/ledger/test_old_disks.py`. With real processes and a cut, the keeper now exited, where it had waited.
 

@@ -189,7 +189,7 @@ def test_a_move_that_changes_only_ports_leaves_a_copy_behind_too(tmp_path):
         headrace.Ledger.open(former)
 
 
-@pytest.mark.parametrize("but", [None, "it knows", "it came later", "another is up"])
+@pytest.mark.parametrize("but", [None, "it knows", "it has gone on", "it came later", "another is up"])
 def test_a_keeper_ends_once_the_disks_show_that_the_others_closed_and_left_without_it(run, but):
     looks = []
     world = SimpleNamespace(
@@ -200,7 +200,8 @@ def test_a_keeper_ends_once_the_disks_show_that_the_others_closed_and_left_witho
         closed_on(run, 0, 1)
     service._exit_after_a_missed_close(run, 2, world, keeper, last_close(run))
     closed = closed_on(run, 0, 1).pointer() if but != "it came later" else None
-    keeper.pointer = closed if but == "it knows" else keeper.pointer
+    if but in ("it knows", "it has gone on"):
+        keeper.pointer = closed if but == "it knows" else CommitPointer(serial=closed.serial + 1)
     with locked(run.keeper_lock(0 if but == "another is up" else 2), ""):
         with nullcontext() if but else pytest.raises(SystemExit, match=str(INCOMPLETE)):
             looks.pop()()

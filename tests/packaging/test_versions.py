@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "17b1b18abbae5cbd",
+    8: "1359f0e446e8c86e",
 }
 
 RECORDS = {

@@ -183,7 +183,10 @@ def test_training_on_outlasts_an_outage_or_is_cut_unless_its_trainers_left(fault
                 run.cut(f"node-{n}", list(KEEPERS))
             else:
                 getattr(run, fault)(f"trainer-{n}")
-        run.wait(for_s)
+        run.wait(10)
+        if fault == "leave":
+            run.restart(run.leader)
+        run.wait(for_s - 10)
         run.site.network.cuts.clear()
         run.site.network.retry(within_s=0.0)
         if fault == "kill":
@@ -200,3 +203,21 @@ def test_training_on_that_a_stop_asks_for_and_that_never_begins_is_cut(patience_
         run.stop(patience_s=patience_s, deadline_s=patience_s, train_on=TrainOn(versions=VERSIONS))
         run.until("it has closed", lambda: run.pointer.attendance, 90)
         assert FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut
+
+
+def test_a_neighbour_that_lags_between_its_steps_still_counts_in_training_on():
+    with story(homes=(0, 0), update_log_mb=1.0) as run:
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(patience_s=None, train_on=TrainOn(seconds=600))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from, 20)
+        run.train(5)
+        (session,) = (
+            each
+            for each in run.site.posts["stager-0"].program.trainers.sessions.values()
+            if each.name == "trainer-1"
+        )
+        run.until("it has a batch", lambda: session.supply.batches)
+        run.pause("trainer-1")
+        run.train(6)
+        assert session.supply.batches and not any(each.revoked for each in session.supply.batches.values())

@@ -2,6 +2,8 @@
 
 import pytest
 
+from headrace.core.messages import Begin
+from tests.protocol.script import story
 from tests.simulator.grid import grid, watch
 from tests.simulator.site import Site
 from tests.simulator.test_cuts import mend_and_check
@@ -141,3 +143,13 @@ def test_a_new_leader_does_not_make_a_version_of_the_first_few_that_answer():
             site.world.run(1.5)
             counted += site.truth.decided[following].decision.samples / 4
     assert counted > 0.7 * 4 * 8
+
+
+def test_a_second_pause_in_a_row_of_one_of_two_holds_up_the_other_no_longer():
+    with story(homes=(0, 1), compute_s=0.05, update_log_mb=1e-6, lost_after_s=30.0) as run:
+        run.train(10)
+        for _ in range(2):
+            run.next(Begin, lambda begin: begin.base >= 0, sender="trainer-1")
+            run.pause("trainer-1")
+            run.train(80, within_s=8)
+            run.resume("trainer-1")

@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from headrace.client.close_detector import last_close
+from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
@@ -230,16 +230,14 @@ def _exit_after_a_missed_close(
     It stays for the `earlier` close, which was there as it started, since it may be needed for a resume.
     """
 
-    def look() -> FileRef | None:
+    def look() -> CommitPointer | None:
         others = (run.keeper_lock(each) for each in range(len(run.config.run.keepers)) if each != index)
-        return (
-            close
-            if (close := last_close(run)) and close != earlier and not any(map(is_held, others))
-            else None
-        )
+        is_new = (seen := latest_pointer(run)) and seen.close is not None and seen.segment != earlier
+        return seen if is_new and not any(map(is_held, others)) else None
 
-    def looked(close: FileRef | None) -> None:
-        if close and keeper.pointer.close is None:
+    def looked(closed: CommitPointer | None) -> None:
+        # Its own disk may still show a close from which it has gone on.
+        if closed and keeper.pointer.close is None and closed.serial > keeper.pointer.serial:
             print(MISSED_THE_CLOSE.format(run.keeper_directory(index)), file=sys.stderr)
             sys.exit(INCOMPLETE)
         world.after(LOOK_EVERY_S, lambda: _exit_after_a_missed_close(run, index, world, keeper, earlier))

@@ -43,11 +43,12 @@ def is_swamped(active: list[TrainerSession], run: RunFacts, now: float) -> bool:
     One of its quickest replicas has all that may wait for it, and has been computing for no longer than it
     may need. So a pause, or a replica that is slow at applying them, is not waited for.
     """
-    holding = [each for each in active if each.replica.follows_updates and each.speed.compute_s]
-    quickest_s = min((each.speed.compute_s for each in holding), default=0.0)
+    # The last gradient's time may include a pause, and the first's a compilation.
+    holding = (each for each in active if each.replica.follows_updates and each.last_gradient > 1)
+    needs_s = {each: min(each.speed.compute_s, each.usual_s) for each in holding if each.speed.compute_s}
     return any(
-        each.is_computing and now - each.heard_at < 2 * each.speed.compute_s <= 4 * quickest_s
-        for each in holding
+        each.is_computing and now - each.heard_at < 2 * need_s <= 4 * min(needs_s.values())
+        for each, need_s in needs_s.items()
         if len(each.replica.owed) >= run.budget.backlog_updates
     )
 

@@ -242,7 +242,8 @@ class Shutdown:
         if self.waiting_for or self._absences.awaited:
             self._cut_off_at = now.awake
         if self.phase is ShutdownPhase.TRAINING_ON:
-            self._left_at = max([self._left_at, *(each.node.leaving for each in self._rounds.statuses())])
+            heard = (each.node for each in self._rounds.statuses())
+            self._left_at = max([self._left_at, *(max(each.leaving, each.left_with) for each in heard)])
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
