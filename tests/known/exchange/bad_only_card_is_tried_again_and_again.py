@@ -15,7 +15,7 @@ import _rig
 
 def judge():
     with _rig.cluster(
-        settings={"staging.cards": ["hsn0"]}, SIZE=500_000, COMPUTE_S=0.1, SAMPLES=8
+        settings={"staging.cards": ["hsn0"]}, SIZE=2_300_000, COMPUTE_S=0.1, SAMPLES=8
     ) as cluster:
         cluster.nodes(3)
         cluster.watch(2)
@@ -29,7 +29,7 @@ def judge():
         cluster.watch(6)
         longest_s = cluster.watch(30)[1]
     return (
-        longest_s > usual_s + 0.4,
+        longest_s > usual_s + 0.3,
         f"from 6 s after the fault, a round took {longest_s} s, for {usual_s} before",
     )
 

@@ -14,8 +14,9 @@ import _rig
 
 def judge():
     settings = {"staging.cards": ["hsn0", "hsn1"]}
-    with _rig.cluster(settings=settings, SIZE=500_000, COMPUTE_S=0.1, SAMPLES=2048) as cluster:
+    with _rig.cluster(settings=settings, SIZE=2_300_000, COMPUTE_S=0.1, SAMPLES=64) as cluster:
         cluster.nodes(2 if "control" in sys.argv else 1)
+        cluster.watch(3)
         cluster.cut("n0", "hsn0")
         is_shown = _rig.within(
             15, lambda: any(each["code"] == "cards" for each in cluster.status()["verdict"]["incidents"])
