@@ -25,3 +25,5 @@
 Two exact rules were weighed. To drop every pair that a shed put follows would cost nearly all pairs of a rank with many boxes in an overload. To have the rank copy all later puts of such a step needs room for two whole steps, where one and a part do now, so a small ring would keep no pair.
 
 Still missed: particles that grow by a third before the target, and a feeder's heir, which does not read the shed put again.
+
+**What that rule broke,** as independent testing found. Under a keep rate nearly every step of several boxes is shed in part, so a rank whose particles were leaving lost over half of those steps' pairs. The cost above was no rare coincidence. Now the step must have 1.5 times its target's puts too, counting empty ones (`test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave`). The loss remains where a third of the boxes go with the particles, and boxes that grow by a third hide an attempt.

@@ -183,6 +183,16 @@ def test_a_later_put_that_is_shed_may_be_another_attempt(world, later, is_paired
     assert any(not block.span.put.step for block in drain.blocks()) == is_paired
 
 
+@pytest.mark.parametrize("left", [1, 0])
+def test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave(world, left):
+    out, drain = drained(world)
+    out.declare("ions", **BY_ID)
+    for step, box in np.ndindex(3, 2):
+        drain.source.steer(float((step, box) != (0, 1)), False)
+        out.put(step, "ions", id=8 * box + np.arange((2, left)[box] if step else 8))
+    assert any(not block.span.put.step for block in drain.blocks())
+
+
 @pytest.mark.parametrize("plain_boxes", [0, 10])
 def test_pairs_in_a_small_ring_tell_their_true_chance(make_rank, plain_boxes):
     out, drain = make_rank("ring_mb = 0.008")

@@ -4,8 +4,8 @@ A simulation that goes back to just before its last put repeats that step's numb
 rewind. But a particle lies in one box, so puts whose ids mostly come again in the step are an attempt that
 was thrown away. A few ids of each put are sought, which takes one pass over the rest.
 
-A put that the rank has shed shows no ids. But a step that was done again also has about twice the rows of its
-target, which is never shed in part.
+A put that the rank has shed shows no ids. But a step that was done again also has about twice the puts and
+the rows of its target, which is never shed in part. Either alone could be a new mesh, or particles leaving.
 """
 
 from collections.abc import Sequence
@@ -19,25 +19,28 @@ SIEVE, AT_ONCE = 1 << 16, 1 << 18
 SURPLUS = 1.5  # between one attempt and two
 
 
-class StepBytes:
+class StepSize:
     """What a rank has offered of a kind in one step."""
 
     def __init__(self) -> None:
-        self._nbytes = self._samples = self._tallied = 0
+        self._puts = self._nbytes = self._samples = self._tallied = 0
         self._has_unseen = False
 
     def add(self, nbytes: int, samples: int, is_seen: bool) -> None:
-        self._nbytes, self._samples = self._nbytes + nbytes, self._samples + samples
+        self._puts, self._nbytes, self._samples = (
+            self._puts + 1,
+            self._nbytes + nbytes,
+            self._samples + samples,
+        )
         self._has_unseen |= not is_seen
 
     def note_tally(self, samples: int) -> None:
         """Up to so many more had no slot. A tally is read again as it grows."""
         self._tallied, self._has_unseen = max(self._tallied, samples), True
 
-    def may_hide_an_attempt(self, target_bytes: int) -> bool:
-        return (
-            self._has_unseen and self._nbytes * (1 + self._tallied / self._samples) > SURPLUS * target_bytes
-        )
+    def may_hide_an_attempt(self, target: "StepSize") -> bool:
+        most = SURPLUS / (1 + self._tallied / max(1, self._samples))
+        return self._has_unseen and self._puts > most * target._puts and self._nbytes > most * target._nbytes
 
 
 def thrown_away(ids: Sequence[Array]) -> int:

@@ -19,7 +19,7 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.records import Reason
 from headrace.core.samples import Holdout, Permutation, PutId
-from headrace.feeder.attempts import StepBytes, thrown_away
+from headrace.feeder.attempts import StepSize, thrown_away
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
@@ -45,7 +45,7 @@ class WholeCopy:
         """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
         self.nbytes = nbytes  # as offered, and once cut
-        self.among = StepBytes()  # the puts of its step, if its rows are matched by id
+        self.among = StepSize()  # the puts of its step, if its rows are matched by id
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
         self._data, self._on_unused, self._on_gone = data, on_unused, on_gone
         self._users = 1  # the first is the put itself
@@ -67,7 +67,7 @@ class WholeCopy:
         return self
 
     def may_be_thrown_away(self, target: "WholeStep") -> bool:
-        return not self.targets and self.among.may_hide_an_attempt(target.nbytes)
+        return not self.targets and self.among.may_hide_an_attempt(target.counterpart(self).among)
 
     def add_target(self, target: "WholeCopy | WholeStep") -> None:
         self.targets.append(target)
@@ -101,11 +101,9 @@ class WholeStep:
         self.copies: dict[tuple[str, int], WholeCopy] = {}  # those that have rows, by box
         self.put_at = 0.0
         self._users = 1  # the first user is whoever gathers it
-        self.nbytes = 0
 
     def gather(self, copy: WholeCopy) -> None:
         self.copies[copy.box], self.put_at = copy, copy.put_at
-        self.nbytes += copy.nbytes
         copy._users += 1
 
     def counterpart(self, first: WholeCopy) -> WholeCopy:
@@ -144,7 +142,7 @@ class Windows:
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
         self._beginning: dict[tuple[str, int], WholeStep] = {}  # its puts by id, from the first with a window
-        self._offered: defaultdict[tuple[str, int], StepBytes] = defaultdict(StepBytes)  # likewise, but all
+        self._offered: defaultdict[tuple[str, int], StepSize] = defaultdict(StepSize)  # likewise, but all
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
         self._torn = (
@@ -225,9 +223,11 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
-        if cut.id_field and put.count:
+        if cut.id_field:
             copy.among = self._offered[box]
-            copy.among.add(copy.nbytes, put.count, is_seen=not isinstance(copy.arrays, Reason))
+            copy.among.add(
+                copy.nbytes, put.count, is_seen=not put.count or not isinstance(copy.arrays, Reason)
+            )
         if cut.id_field and put.count and (held or box in self._beginning):
             own = self._beginning.setdefault(box, WholeStep())
             if not own.copies or (
