@@ -27,3 +27,5 @@ Two exact rules were weighed. To drop every pair that a shed put follows would c
 Still missed: particles that grow by a third before the target, and a feeder's heir, which does not read the shed put again.
 
 **What that rule broke,** as independent testing found. Under a keep rate nearly every step of several boxes is shed in part, so a rank whose particles were leaving lost over half of those steps' pairs. The cost above was no rare coincidence. Now the step must have 1.5 times its target's puts too, counting empty ones (`test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave`). The loss remains where a third of the boxes go with the particles, and boxes that grow by a third hide an attempt.
+
+**Two more cases,** from the same testing; both are older. Ids are sought only from the first put that keeps a sample, so an attempt's later boxes alone looked like a few ghosts. A put before that one now counts as unseen, and the step's size decides (`test_an_attempt_whose_first_boxes_are_only_targets_is_still_found`). And an attempt that breaks off at or before half of its rows still looks like ghosts, even under a light load. That is the price of the rule under "What failed", and is open.

@@ -183,6 +183,16 @@ def test_a_later_put_that_is_shed_may_be_another_attempt(world, later, is_paired
     assert any(not block.span.put.step for block in drain.blocks()) == is_paired
 
 
+def test_an_attempt_whose_first_boxes_are_only_targets_is_still_found(world):
+    out, drain = drained(world)
+    out.declare("ions", **BY_ID)
+    for step, puts in enumerate([4, 8, 4, 4]):
+        for number in range(puts):
+            drain.source.steer(float(step != 1 or number == 3), False)
+            out.put(step, "ions", **ids(number % 4))
+    assert {block.span.put.step for block in drain.blocks()} == {0}
+
+
 @pytest.mark.parametrize("left", [1, 0])
 def test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave(world, left):
     out, drain = drained(world)

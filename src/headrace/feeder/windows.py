@@ -223,12 +223,12 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
+        is_sought = bool(held) or box in self._beginning  # whether its ids will be, in the step's other puts
         if cut.id_field:
             copy.among = self._offered[box]
-            copy.among.add(
-                copy.nbytes, put.count, is_seen=not put.count or not isinstance(copy.arrays, Reason)
-            )
-        if cut.id_field and put.count and (held or box in self._beginning):
+            is_seen = not put.count or (is_sought and not isinstance(copy.arrays, Reason))
+            copy.among.add(copy.nbytes, put.count, is_seen)
+        if cut.id_field and put.count and is_sought:
             own = self._beginning.setdefault(box, WholeStep())
             if not own.copies or (
                 copy.box not in own.copies and copy.recipe.is_like(own.counterpart(copy).recipe)
