@@ -108,3 +108,9 @@ def test_a_refused_job_leaves_a_run_that_was_stopped_in_its_pause_finished(run, 
         refused.hand_on(jobs=refused.lasting.jobs | {number: False})
         refused.withdraw()
         assert outcome_of(run).run is RunState.FINISHED
+
+
+def test_a_requeued_job_goes_by_its_own_submission_whatever_job_came_between(run):
+    for number, requeues, slurm_says, expected in ("1", 0, 10.0, 10), ("2", 0, 20.0, 20), ("1", 1, 30.0, 10):
+        allocation = Mock(id=number, requeues=requeues, submitted_at=Mock(return_value=slurm_says))
+        assert job._first_launch(run, allocation, Mock(training=[])).record.lasting.submitted_at == expected

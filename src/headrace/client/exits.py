@@ -40,7 +40,8 @@ class Lasting(msgspec.Struct, frozen=True):
 
     goes_on: bool = False  # a job that is requeued undoes the latest close, or the one that is under way
     jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
-    submitted_at: float = 0.0  # the latest of them, by the time of day. Slurm forgets it at a requeue.
+    submitted_at: float = 0.0  # the latest to start, by the time of day. Slurm forgets it at a requeue.
+    submissions: dict[str, float] = {}  # the same, for each of them
     stopped_at: float = 0.0  # the latest stop that a launch has since undone
 
 

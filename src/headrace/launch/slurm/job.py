@@ -145,10 +145,14 @@ def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
+    times = launch.record.lasting.submissions
     if is_new:  # a run that the disks call running may be draining in etcd, and that close is not this job's
         jobs = dict([*launch.record.lasting.jobs.items(), (allocation.id, False)][-MOST_JOBS:])
         goes_on = phase_on_disk(run) is not None
-        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at)
+        times = {job: at for job, at in times.items() if job in jobs} | {allocation.id: submitted_at}
+        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at, submissions=times)
+    elif allocation.id in times:  # another job may have started since
+        launch.record.hand_on(submitted_at=times[allocation.id])
     return launch
 
 
