@@ -296,4 +296,16 @@ REVERSALS = [
         fixed="restored_at, _ = run.assignment.recovery.restore if run.assignment else (0, 0)",
         before="restored_at = run.assignment.joining.weights.retraining.version if run.assignment else 0",
     ),
+    Reversal(
+        "I16",
+        "training on outlasts an outage of its nodes",
+        fixed="if self.waiting_for or self._absences.awaited:",
+        before="if self.waiting_for:",
+    ),
+    Reversal(
+        "I16",
+        "training on that no trainer chose to leave is said to be cut short",
+        fixed="if has_left and self._has_trained_on()",
+        before="if self._has_trained_on()",
+    ),
 ]

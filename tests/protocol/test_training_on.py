@@ -1,4 +1,4 @@
-"""The only trainer dies while the run trains on for a number of versions, or just before (I13)."""
+"""The only trainer dies while the run trains on for a number of versions, or just before (I13, I16)."""
 
 import pytest
 

@@ -124,9 +124,10 @@ def used_under_overload(seed: int, **training) -> int:
     return trained(site)[0]
 
 
+@pytest.mark.timeout(1800)  # it computes for 20 minutes in all
 def test_under_overload_replays_take_no_time_from_fresh_samples():
     """One run's count varies by 6% with the seed, so it takes 96 to know the ratio within 1%."""
-    with ProcessPoolExecutor(4) as pool:
+    with ProcessPoolExecutor(8) as pool:
         with_replays = pool.map(used_under_overload, range(96))
         without = pool.map(partial(used_under_overload, max_replays=0), range(96))
         assert sum(with_replays) >= 0.97 * sum(without)
