@@ -20,27 +20,19 @@ SURPLUS = 1.5  # between one attempt and two
 
 
 class StepSize:
-    """What a rank has offered of a kind in one step."""
+    """A kind's puts in one step, but for those that had no slot: a tally does not count by kind or step."""
 
     def __init__(self) -> None:
-        self._puts = self._nbytes = self._samples = self._tallied = 0
+        self._puts = self._nbytes = 0
         self._has_unseen = False
 
-    def add(self, nbytes: int, samples: int, is_seen: bool) -> None:
-        self._puts, self._nbytes, self._samples = (
-            self._puts + 1,
-            self._nbytes + nbytes,
-            self._samples + samples,
-        )
+    def add(self, nbytes: int, is_seen: bool) -> None:
+        self._puts, self._nbytes = self._puts + 1, self._nbytes + nbytes
         self._has_unseen |= not is_seen
 
-    def note_tally(self, samples: int) -> None:
-        """Up to so many more had no slot. A tally is read again as it grows."""
-        self._tallied, self._has_unseen = max(self._tallied, samples), True
-
     def may_hide_an_attempt(self, target: "StepSize") -> bool:
-        most = SURPLUS / (1 + self._tallied / max(1, self._samples))
-        return self._has_unseen and self._puts > most * target._puts and self._nbytes > most * target._nbytes
+        is_larger = self._puts > SURPLUS * target._puts and self._nbytes > SURPLUS * target._nbytes
+        return self._has_unseen and is_larger
 
 
 def thrown_away(ids: Sequence[Array]) -> int:

@@ -190,9 +190,6 @@ class Windows:
             if tally.first_step > self._step:
                 self.end_step()
             self._torn = tally.id_kinds | (self._torn if tally.last_step in self._tallied else 0)
-            for (kind, _), offered in self._offered.items():
-                if tally.id_kinds & kind_bit(kind) and tally.last_step >= self._step:
-                    offered.note_tally(tally.samples)
             for box in [box for box in self._arriving if tally.id_kinds & kind_bit(box[0])]:
                 self._drop_oldest(box, Reason.TARGET_DROPPED)
             if tally.last_step > self._step:
@@ -227,7 +224,7 @@ class Windows:
         if cut.id_field:
             copy.among = self._offered[box]
             is_seen = not put.count or (is_sought and not isinstance(copy.arrays, Reason))
-            copy.among.add(copy.nbytes, put.count, is_seen)
+            copy.among.add(copy.nbytes, is_seen)
         if cut.id_field and put.count and is_sought:
             own = self._beginning.setdefault(box, WholeStep())
             if not own.copies or (
