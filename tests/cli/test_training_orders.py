@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from headrace.client.exits import Exits, ExitsWriter
 from headrace.client.training_order import (
     order_training,
     orders_kept_if_refused,
@@ -24,7 +25,7 @@ from headrace.launch.rundir import create_run
 from headrace.launch.slurm.job import SlurmJob
 from headrace.launch.supervisor import Supervisor
 from headrace.launch.team import team_command
-from headrace.launch.trainers import LaunchedTrainers, begin_with_own_command, current_command
+from headrace.launch.trainers import LaunchedTrainers, begin_with_own_command, command_to_join_with
 from tests.system.rig import until
 
 OLD, NEW = ["sleep", "300"], ["sh", "-c", "echo $WORD >> started; exec sleep 300"]
@@ -81,36 +82,37 @@ def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_
 def test_a_job_that_joins_never_goes_back_to_a_command_that_was_replaced(machine):
     run, here = machine.run, os.getcwd()
     begin_with_own_command(run, NEW, 10)
-    assert current_command(run, OLD, 5) == (OLD, None)
+    assert command_to_join_with(run, OLD, 5) == (OLD, None)
     with order_training(run, 1, NEW, {}):
         machine.pointer.retrains = 1
     begin_with_own_command(run, team_command(4, NEW), 20)
-    assert current_command(run, team_command(2, OLD), 15) == (team_command(2, NEW), here)
-    assert current_command(run, ["own"], 20) == (["own"], None)
+    assert command_to_join_with(run, team_command(2, OLD), 15) == (team_command(2, NEW), here)
+    assert command_to_join_with(run, ["own"], 20) == (["own"], None)
     begin_with_own_command(run, ["newer"], 30)
     with pytest.raises(HeadraceError), orders_kept_if_refused(run):
         begin_with_own_command(run, ["typo"], 40)
         raise HeadraceError("refused")
     begin_with_own_command(run, [], 50)
-    assert current_command(run, OLD, 15) == (["newer"], here)
+    assert command_to_join_with(run, OLD, 15) == (["newer"], here)
 
 
 @pytest.mark.parametrize(
-    ("job", "requeues", "own", "follows"),
-    [("1", 1, OLD, True), ("2", 1, OLD, False), ("1", 0, OLD, False), ("1", 1, [], False)],
+    ("job", "requeues", "follows"), [("1", 1, True), ("1", 0, False), ("2", 1, False), ("3", 1, False)]
 )
-def test_a_requeued_job_runs_the_latest_launchs_command_unless_that_was_its_own(
-    machine, monkeypatch, job, requeues, own, follows
+def test_a_requeued_job_runs_the_retrains_command_whatever_was_launched_since(
+    machine, monkeypatch, job, requeues, follows
 ):
+    ExitsWriter(machine.run, Exits()).hand_on(jobs={"1": False, "3": False})
     with order_training(machine.run, 1, NEW, {}):
         machine.pointer.retrains = 1
-    begin_with_own_command(machine.run, NEW, 20, "2")
+    for number in "234":  # the launch of 3 is a later command of its script
+        begin_with_own_command(machine.run, ["typo"], 20, number)
     monkeypatch.setattr("headrace.launch.slurm.job.Nodes", lambda *given: given[-1])
     for name in "SLURM_JOB_ID", "SLURMD_NODENAME":
         monkeypatch.setenv(name, job)
-    started = Mock(run=machine.run, _allocation=Mock(id=job, requeues=requeues), _options=Mock(training=own))
+    started = Mock(run=machine.run, _allocation=Mock(id=job, requeues=requeues), _options=Mock(training=OLD))
     spec = SlurmJob._start_nodes(started)
-    assert (spec.training, spec.training_cwd) == ((NEW, os.getcwd()) if follows else (own, None))
+    assert (spec.training, spec.training_cwd) == ((NEW, os.getcwd()) if follows else (OLD, None))
 
 
 def test_a_retrain_with_no_command_leaves_a_trainer_in_its_directory(machine):

@@ -40,13 +40,14 @@ class TrainingOrder(msgspec.Struct, frozen=True):
 class Relaunch(msgspec.Struct, frozen=True):
     """The command of the latest launch, if a retrain had replaced that of an earlier one.
 
-    A job that was submitted before that launch, and joins or is requeued, may still have the replaced one.
+    A job that only adds trainers, and was submitted before that launch, may still have the replaced one.
     """
 
     argv: tuple[str, ...]
     cwd: str | None
     submitted_at: float  # by the time of day
-    job: str = ""  # that made that launch
+    order: TrainingOrder | None = None  # of the latest retrain that had a command
+    replaced_jobs: tuple[str, ...] = ()  # those that had started before it, and run that if requeued
 
 
 class PlacedOrder:

@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 from headrace.client.close_detector import latest_pointer
+from headrace.client.exits import handed_on
 from headrace.client.training_order import (
     PlacedOrder,
     Relaunch,
@@ -48,23 +49,34 @@ def begin_with_own_command(
         ):
             last, now = shlex.join(order.argv), shlex.join(training)
             log.warning("The run was last retrained with `%s`, and this launch runs `%s`.", last, now)
-        if latest := order if order and order.argv else read_relaunch(run):
+        if order and order.argv:
+            latest: Relaunch | None = Relaunch(order.argv, order.cwd, 0.0, order, tuple(handed_on(run).jobs))
+        else:
+            latest = read_relaunch(run)
+        if latest:
             argv, cwd = (
                 (one_trainers_command(training), os.getcwd()) if training else (latest.argv, latest.cwd)
             )
-            relaunch = Relaunch(argv or (), cwd, submitted_at or time.time(), job)
+            others = tuple(each for each in latest.replaced_jobs if each != job)
+            relaunch = Relaunch(argv, cwd, submitted_at or time.time(), latest.order, others)
     forget_orders(run, relaunch)
 
 
-def current_command(
-    run: Run, training: list[str], submitted_at: float, job: str = ""
-) -> tuple[list[str], str | None]:
-    """For a job that joins or is requeued: its own, or another's later launch's and where that is run."""
-    relaunch = read_relaunch(run)
-    if not (relaunch and training) or submitted_at >= relaunch.submitted_at or relaunch.job == job != "":
+def command_to_join_with(run: Run, training: list[str], submitted_at: float) -> tuple[list[str], str | None]:
+    """For a job that only adds trainers: its own, or a later launch's and where that is run."""
+    if not (relaunch := read_relaunch(run)) or submitted_at >= relaunch.submitted_at:
         return training, None
     log.info("The run was retrained, and has been launched since with `%s`", shlex.join(relaunch.argv))
     return team_command(team_size(training), [*relaunch.argv]), relaunch.cwd
+
+
+def command_after_requeue(run: Run, training: list[str], job: str) -> tuple[list[str], str | None]:
+    """The job's own, or the retrain's that replaced it, though another launch has deleted that order."""
+    relaunch = read_relaunch(run)
+    if not (relaunch and (order := relaunch.order) and order.argv and job in relaunch.replaced_jobs):
+        return training, None
+    log.info("The run was retrained with `%s`", shlex.join(order.argv))
+    return team_command(team_size(training), [*order.argv]), order.cwd
 
 
 def _standing_orders(run: Run) -> tuple[TrainingOrder | None, TrainingOrder | None]:

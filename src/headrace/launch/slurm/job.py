@@ -67,7 +67,7 @@ from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
-from headrace.launch.trainers import begin_with_own_command, current_command
+from headrace.launch.trainers import begin_with_own_command, command_after_requeue
 from headrace.transport.keepers import ask
 from headrace.watch.overview import Watcher
 
@@ -352,7 +352,7 @@ class SlurmJob(JobShell, Launcher):
         options, allocation = self._options, self._allocation
         argv, cwd = options.training, None
         if allocation.requeues:
-            argv, cwd = current_command(self.run, argv, 0.0, allocation.id)
+            argv, cwd = command_after_requeue(self.run, argv, allocation.id)
         spec = NodeSpec.of(self.run, self._placement, argv, options.trainers_per_node, "", self.may_requeue)
         return Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
 

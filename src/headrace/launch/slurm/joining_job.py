@@ -18,7 +18,7 @@ from headrace.launch.slurm.node import NodeSpec
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.slurm.steps import TICK_S, Nodes, end_steps
 from headrace.launch.supervisor import SETTLED_S, STRIKES, Supervisor
-from headrace.launch.trainers import current_command
+from headrace.launch.trainers import command_to_join_with
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,7 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                     if nodes:  # the keepers have moved: their job crashed, and was requeued
                         end_steps([nodes])
                     placement = NodeRoles([], allocation.living_nodes(), [])
-                    argv, cwd = current_command(run, training, submitted_at)
+                    argv, cwd = command_to_join_with(run, training, submitted_at)
                     spec = NodeSpec.of(run, placement, argv, trainers_per_node, f".{allocation.id}", False)
                     spec = replace(spec, training_cwd=cwd)
                     log.info("Adding %d trainer(s)", len(placement.trainers) * trainers_per_node)
