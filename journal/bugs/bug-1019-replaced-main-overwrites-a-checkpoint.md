@@ -14,6 +14,7 @@ Under Accelerate trainers already take turns at saving. In its turn each now not
 **Options and wrong guesses.** Resigning as soon as another has taken over looked plainer. But if every validation outlasts `lost_after_s`, each trainer is replaced before it saves, and nobody ever would.
 So a file with a new name is still written, and can stay beside those that `save_top_k` allows. A lock around the write would let a paused trainer stop its successor.
 Guarding the strategy's save missed `save_last="link"`, which Lightning does by itself, so there the trainer resigns first.
+Going by the path alone dropped every save of a slower node to its own disk, as independent testing found. The note now has the file's inode and time too.
 
 **Cost.** The lists are kept even with no `ModelCheckpoint`. A trainer that is killed as it saves can leave a hidden draft.
 

@@ -17,3 +17,4 @@
 **An ensemble of unknown size,** started by hand, still went by its furthest step. No mean over an unknown number can be right, so `ProgressLR(steps=)` is refused there, at the first `step`.
 The constructor would be too early, as a launcher in another job may not have noted the size yet. The cost: a trainer whose copy of the run's directory lacks that note needs `simulation.ranks`.
 Test: `test_a_schedule_by_steps_is_refused_in_an_ensemble_of_unknown_size`.
+At first it also refused an attached run, as independent testing found: the note is in the first run's directory.

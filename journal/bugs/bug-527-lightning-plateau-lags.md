@@ -15,6 +15,8 @@
 **Every resume lost one step of the plateau,** as independent review suspected. The guess was that it took a stop between a validation and the next version. But an epoch is N of the trainer's own batches,
 so after any resume the next multiple of N comes before the first validation. A trainer that has missed versions and has not yet validated now does so when a plateau is due and lacks its value.
 Owing the step until a value came was ruled out: the next step would be given the same value, and count it as no progress.
-It costs one validation, which callbacks see, in a trainer that resumes or joins. Test: `test_a_plateau_misses_no_step_at_a_resume`, which stops at an epoch's end and within one.
+It costs one validation, which callbacks see, in a trainer that resumes or joins. Test: `test_a_plateau_misses_no_step_at_a_resume_within_an_epoch`.
 
 **What is left.** An epoch's mean of a training metric ends with the process that summed it, and no validation gives it again.
+And a resume from just the version at which the plateau was due. The first fix validated there too, before any batch, and independent testing showed that a callback which watches a training metric then raised at every start.
+Leaving out Lightning's own callbacks would not help a script's hooks, so that half was undone: `test_a_resume_does_not_validate_before_it_has_trained`.

@@ -1,6 +1,7 @@
 """Lightning and Accelerate scripts do here what they do alone. The trainer is in the test's own process."""
 
 import csv
+import os
 import threading
 from pathlib import Path
 from types import SimpleNamespace
@@ -431,8 +432,8 @@ def test_a_copy_of_a_run_does_not_take_the_originals_checkpoints_for_its_own(run
         assert lists.best_files == [expected]
 
 
-@pytest.mark.parametrize("stop", [3, 6, 7])
-def test_a_plateau_misses_no_step_at_a_resume(run, stop):
+@pytest.mark.parametrize("stop", [7, 8])
+def test_a_plateau_misses_no_step_at_a_resume_within_an_epoch(run, stop):
     class Watched(Validated):
         def lr_scheduler_step(self, scheduler, metric):
             self.moves.append(self.global_step)
@@ -447,6 +448,20 @@ def test_a_plateau_misses_no_step_at_a_resume(run, stop):
     expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=3, max_steps=10)
     assert sorted({*module.moves}) == [step for step in (3, 6, 9) if step >= stop]
     assert torch.equal(module.layer.weight, expected.layer.weight)
+
+
+def test_a_resume_does_not_validate_before_it_has_trained(run):
+    class Reading(Validated):
+        def on_validation_end(self):
+            assert self.trainer.sanity_checking or "level" in self.trainer.callback_metrics
+
+    def plateau(_, optimizer):
+        return [{"scheduler": schedules.ReduceLROnPlateau(optimizer), "monitor": "error"}]
+
+    for steps in 3, 6:
+        fitter = run.fitter(limit_train_batches=3, max_steps=steps)
+        fitter.fit(seeded(Reading, plateau), headrace.Loader(4), VALIDATION)
+    assert fitter.global_step == 6
 
 
 @pytest.mark.parametrize(
@@ -528,8 +543,10 @@ def test_accelerate_writes_over_no_later_version_than_its_own(run, tmp_path, how
         optimizer.step()
         saves.get(how, lambda: accelerator.save_state(place))()
         files.append({path: path.read_bytes() for path in folder.rglob("*") if path.is_file()})
-        if accelerator.trainer.version == 2:  # a successor saves version 4 there
-            turn = "writing" if how == "save" else "saving"
-            assert SavedVersions(Run.open(run.options["run"])).claim(turn, place, 4)
+        if accelerator.trainer.version in (2, 5):  # a successor saves a later version there
+            turn, later = "writing" if how == "save" else "saving", accelerator.trainer.version + 2
+            SavedVersions(Run.open(run.options["run"])).note(turn, place, later)
+        if accelerator.trainer.version == 5:  # but this time on another node's disk
+            os.utime(place, (0, 0))
     accelerator.trainer.close()
-    assert files[0] != files[1] == files[2] != files[3]
+    assert files[0] != files[1] == files[2] != files[3] != files[4] != files[5]

@@ -16,9 +16,12 @@ from torch.optim import lr_scheduler as schedules
 
 import headrace
 from headrace import HeadraceError
+from headrace.core.attachments import FIRST_LINK
 from headrace.core.run import Run
 from headrace.launch.members import check_ensemble
+from headrace.launch.rundir import create_run
 from headrace.trainer.loop.supply import BatchSupply
+from headrace.trainer.optimizer.progress import refuse_unknown_length
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_outstanding import ahead, backward
@@ -354,3 +357,15 @@ def test_a_schedule_by_steps_is_refused_in_an_ensemble_of_unknown_size(tmp_path)
                 trainer.step(loss)
             check_ensemble(Run.open(run.directory), 3, 1)  # as a launcher with --members does
             assert trainer.step(loss).applied
+
+
+def test_an_attached_run_knows_the_size_of_the_ensemble_that_the_first_has_launched(tmp_path):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+        create_run(tmp_path / name, {"simulation": {"ranks": 0, "ranks_per_member": 1}})
+    check_ensemble(Run.open(tmp_path / "first"), 3, 1)
+    schedule = headrace.ProgressLR(optim.SGD(nn.Linear(2, 1).parameters()), lambda done: 1 - done, steps=9)
+    with pytest.raises(HeadraceError, match="size is not known"):
+        refuse_unknown_length([schedule], Run.open(tmp_path / "other"))
+    (tmp_path / "other" / FIRST_LINK).symlink_to(tmp_path / "first")
+    refuse_unknown_length([schedule], Run.open(tmp_path / "other"))

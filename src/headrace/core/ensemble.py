@@ -6,6 +6,7 @@ their own. This module turns what is known of the ranks into what is shown of th
 """
 
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,10 +36,13 @@ class RankStates(NamedTuple):
         return RankStates(*map(BitMap.deserialize, packed))
 
 
-def launched_ranks(run: Run) -> int:
-    """For an ensemble whose run.toml does not give its `ranks`. It is 0 if no launcher has, either."""
+def launched_ranks(run: Run, first: Path | None = None) -> int:
+    """For an ensemble whose run.toml does not give its `ranks`. It is 0 if no launcher has, either.
+
+    `first` is the directory of the run that launched the ensemble, if this one is attached to that.
+    """
     try:
-        return min(max(0, int((run.directory / RANKS_FILE).read_bytes())), (1 << 31) - 1)
+        return min(max(0, int(((first or run.directory) / RANKS_FILE).read_bytes())), (1 << 31) - 1)
     except (OSError, ValueError):
         return 0
 

@@ -113,10 +113,12 @@ class Accelerator(AmongTrainers):
             if naming.automatic_checkpoint_naming:
                 numbers = [path.name.removeprefix("checkpoint_") for path in folder.glob("checkpoint_*")]
                 naming.iteration = max([naming.iteration, *(int(n) + 1 for n in numbers if n.isdecimal())])
-            if not self._may_write("saving", folder if naming.automatic_checkpoint_naming else output_dir):
-                latest = folder / f"checkpoint_{naming.iteration - 1}"
-                return latest if naming.automatic_checkpoint_naming else Path(output_dir)
-            place = super().save_state(output_dir, *arguments, **options)
+            save = partial(super().save_state, output_dir, *arguments, **options)
+            is_named = naming.automatic_checkpoint_naming
+            if (
+                place := self._save_unless_behind("saving", folder if is_named else output_dir, save)
+            ) is None:
+                return folder / f"checkpoint_{naming.iteration - 1}" if is_named else Path(output_dir)
         self._saved_draws.add(_random_state())
         return place
 

@@ -172,16 +172,19 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         if self.is_main_process:
             super().print(*arguments, **options)
 
-    def _may_write(self, turn: str, place: Any) -> bool:
+    def _save_unless_behind(self, turn: str, place: Any, save: Callable[[], Any]) -> Any:
         """A main trainer may have been replaced without knowing it, in a pause or a long validation."""
         versions, trainer = self._saved_versions, self.trainer
-        return not (versions and trainer) or versions.claim(turn, place, trainer.version)
+        if not (versions and trainer):
+            return save()
+        if versions.has_later(turn, place, trainer.version):
+            return None
+        saved = save()
+        versions.note(turn, place, trainer.version)
+        return saved
 
     def _write(self, turn: str, place: Any, save: Callable[[], None]) -> None:
-        def write() -> None:
-            if self._may_write(turn, place):
-                save()
-
+        write = partial(self._save_unless_behind, turn, place, save)
         if self.trainer and not (self._loops or self._is_over):
             with self._taking_turns(turn):  # after a `break`, or between epochs
                 is_mains = self._progress and self._progress.note_file(place, self.trainer._decision.main)

@@ -87,8 +87,11 @@ class FirstCallback(pl.Callback):
         self._strategy._agree_on_lists()
 
     def _lacks_a_score(self, lightning: pl.Trainer) -> bool:
-        """A plateau is due before the first validation of a trainer that has missed versions, or resumed."""
-        schedules, is_behind = self._strategy._schedules, self._batches < lightning.global_step
+        """A plateau is due before the first validation of a trainer that has missed versions, or resumed.
+
+        Not before its first batch: a validation's hooks may count on what a training step has logged.
+        """
+        schedules, is_behind = self._strategy._schedules, 0 < self._batches < lightning.global_step
         if not (schedules and is_behind and self._validated_at < 0 and (due := schedules.due_monitors())):
             return False
         return bool(self._strategy.reduce_boolean_decision(not due <= lightning.callback_metrics.keys()))

@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -90,25 +90,36 @@ class SavedVersions:
         self._run = run
         self._found = {at: self._read(at) for at in ("saving", "writing")}  # which a crash may have undone
 
-    def claim(self, at: str, place: object, version: int) -> bool:
-        """In that turn: whether to write there."""
-        if not isinstance(place, str | os.PathLike):
-            return True
-        saved = self._read(at)
-        last = saved.pop(path := os.fsdecode(os.path.realpath(place)), -1)
-        if last > version and last != self._found[at].get(path) and os.path.exists(path):
-            return False
-        with suppress(OSError):
-            self._file(at).write_text(json.dumps([*saved.items(), (path, version)][-MOST_PATHS:]))
-        return True
+    def has_later(self, at: str, place: object, version: int) -> bool:
+        """It goes by the very file too, since one path may lead to a disk of each node's own."""
+        with suppress(OSError, TypeError, KeyError):
+            path, stamp = _path_and_stamp(place)
+            last = self._read(at)[path]
+            if last[0] > version and last[1:] == stamp and last != self._found[at].get(path):
+                log.info("Version %d is not saved to %s, which has version %d.", version, path, last[0])
+                return True
+        return False
 
-    def _read(self, at: str) -> dict[str, int]:
+    def note(self, at: str, place: object, version: int) -> None:
+        """After the save, and still in that turn."""
+        with suppress(OSError, TypeError):
+            path, stamp = _path_and_stamp(place)
+            others = [each for each in self._read(at).items() if each[0] != path]
+            self._file(at).write_text(json.dumps([*others, (path, [version, *stamp])][-MOST_PATHS:]))
+
+    def _read(self, at: str) -> dict[str, list[int]]:
         with suppress(OSError, ValueError):
             return dict(json.loads(self._file(at).read_text()))
         return {}
 
     def _file(self, at: str) -> Path:
         return _lock_file(self._run, at).with_suffix(".versions")
+
+
+def _path_and_stamp(place: Any) -> tuple[str, list[int]]:
+    """Raises TypeError for what is no path, such as an open file."""
+    status = os.stat(path := os.fsdecode(os.path.realpath(place)))
+    return path, [status.st_ino, status.st_mtime_ns]
 
 
 def _barriers_of(path: Path) -> float:

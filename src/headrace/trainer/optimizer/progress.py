@@ -12,6 +12,7 @@ from typing import Any
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from headrace.core.attachments import first_of
 from headrace.core.ensemble import launched_ranks
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Decision
@@ -72,7 +73,8 @@ def refuse_unknown_length(schedulers: Iterable[Any], run: Run) -> None:
     """Not before there is a batch: a launcher in another job notes an ensemble's size as it starts that."""
     settings = run.config.simulation
     is_by_steps = any(isinstance(each, ProgressLR) and each.by_steps for each in schedulers)
-    if is_by_steps and settings.ranks_per_member and not (settings.ranks or launched_ranks(run)):
+    is_open = is_by_steps and settings.ranks_per_member and not settings.ranks
+    if is_open and not launched_ranks(run, first_of(run.directory)):
         raise HeadraceError(
             "ProgressLR(steps=) would end with the first member, as this ensemble's size is not known: give "
             "it `samples`, or set simulation.ranks in run.toml to the ranks of all members together."
