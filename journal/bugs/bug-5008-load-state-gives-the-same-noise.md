@@ -12,7 +12,9 @@
 **Left.** `seed + accelerator.process_index` is the same in every trainer before the loop. Having that sum differ too made a random number of `port + process_index`, so it was undone.
 Refusing such a sum, by a subclass of `int`, was undone too. Independent testing showed that `torch.load` then refused a checkpoint that held the index, and YAML could not write it, while `manual_seed(index)` still passed.
 
-**Ended by a refusal.** No number serves before the loop: a seed needs it to differ, and `if process_index == 0` around set-up needs it to be 0 in all, since any trainer's weights may become the first.
-So a script that reads it there is refused, at its start. In the loop all but the main trainer had 1, so two of three were still seeded alike, and each now has a number from its id.
+**Before the loop it is now refused.** No number serves before the loop: a seed needs it to differ, and `if process_index == 0` around set-up needs it to be 0 in all, since any trainer's weights may become the first.
+So a script that reads it there is refused, at its start.
 The cost is that a script which only prints it must change. Accelerate's own `state.process_index` is still 0, and `local_process_index` repeats from node to node, as it does alone.
-Test: `test_no_two_trainers_are_given_one_process_index`.
+Test: `test_the_process_index_is_refused_while_it_is_the_same_in_every_trainer`.
+
+**Still left.** In the loop all but the main trainer have 1. Giving each a number from its id was undone: independent testing showed that scripts count on a small one, as in `tqdm(position=...)`.

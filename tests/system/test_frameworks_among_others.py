@@ -95,14 +95,9 @@ def test_a_seed_that_is_specific_to_the_device_is_another_in_each_trainer(monkey
     assert len(drawn) == 6
 
 
-def test_no_two_trainers_are_given_one_process_index():
-    accelerator, indices = headrace.Accelerator(), set()
+def test_the_process_index_is_refused_while_it_is_the_same_in_every_trainer():
     with pytest.raises(HeadraceError, match="device_specific=True"):
-        torch.manual_seed(accelerator.process_index)
-    for number in range(5):
-        accelerator.trainer = SimpleNamespace(id=number, is_main=number == 3)
-        indices.add(accelerator.process_index)
-    assert len(indices) == 5 and 0 in indices
+        torch.manual_seed(headrace.Accelerator().process_index)
 
 
 @pytest.mark.parametrize("is_main", [True, False])
@@ -111,7 +106,7 @@ def test_what_accelerate_does_in_its_main_process_is_done_by_the_main_trainer(tm
     guards = accelerator.on_main_process, accelerator.on_last_process, accelerator.on_process(process_index=0)
     guarded = [guard(calls.append) for guard in guards]
     accelerator.trainer, accelerator._loops = (
-        SimpleNamespace(id=7, is_main=is_main, _decision=SimpleNamespace(main=1)),
+        SimpleNamespace(is_main=is_main, _decision=SimpleNamespace(main=1)),
         1,
     )
     for function in guarded:

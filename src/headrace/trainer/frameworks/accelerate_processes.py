@@ -97,7 +97,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
                 "call accelerate.utils.set_seed(seed, device_specific=True), and to guard set-up, ask "
                 "is_main_process."
             )
-        return 0 if self.is_main_process else 1 + self.trainer.id % (1 << 30)
+        return int(not self.is_main_process)
 
     @property
     def local_process_index(self) -> int:
