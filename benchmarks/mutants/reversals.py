@@ -308,4 +308,16 @@ REVERSALS = [
         fixed="if has_left and self._has_trained_on()",
         before="if self._has_trained_on()",
     ),
+    Reversal(
+        "I16",
+        "training on that a stop asked for, and that never began, is said to be cut short",
+        fixed="is_owed = is_to_come or self.phase",
+        before="is_owed = self.phase",
+    ),
+    Reversal(
+        "I18",
+        "a trainer that is seldom there waits for the last fresh samples, in place of replays",
+        fixed="if is_visiting and is_short and",
+        before="if False and",
+    ),
 ]
