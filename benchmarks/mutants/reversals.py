@@ -296,4 +296,28 @@ REVERSALS = [
         fixed="restored_at, _ = run.assignment.recovery.restore if run.assignment else (0, 0)",
         before="restored_at = run.assignment.joining.weights.retraining.version if run.assignment else 0",
     ),
+    Reversal(
+        "I16",
+        "training on outlasts an outage of its nodes",
+        fixed="if self.waiting_for or self._absences.awaited:",
+        before="if self.waiting_for:",
+    ),
+    Reversal(
+        "I16",
+        "training on that no trainer chose to leave is said to be cut short",
+        fixed="if has_left and self._has_trained_on()",
+        before="if self._has_trained_on()",
+    ),
+    Reversal(
+        "I16",
+        "training on that a stop asked for, and that never began, is said to be cut short",
+        fixed="is_owed = is_to_come or self.phase",
+        before="is_owed = self.phase",
+    ),
+    Reversal(
+        "I18",
+        "a trainer that is seldom there waits for the last fresh samples, in place of replays",
+        fixed="if is_visiting and is_short and",
+        before="if False and",
+    ),
 ]

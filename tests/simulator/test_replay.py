@@ -124,6 +124,7 @@ def used_under_overload(seed: int, **training) -> int:
     return trained(site)[0]
 
 
+@pytest.mark.timeout(1800)  # it computes for 20 minutes in all
 def test_under_overload_replays_take_no_time_from_fresh_samples():
     """One run's count varies by 6% with the seed, so it takes 96 to know the ratio within 1%."""
     with ProcessPoolExecutor(8) as pool:

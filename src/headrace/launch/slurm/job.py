@@ -67,7 +67,7 @@ from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
-from headrace.launch.trainers import begin_with_own_command, current_command
+from headrace.launch.trainers import begin_with_own_command, command_after_requeue
 from headrace.transport.keepers import ask
 from headrace.watch.overview import Watcher
 
@@ -145,10 +145,14 @@ def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
+    times = launch.record.lasting.submissions
     if is_new:  # a run that the disks call running may be draining in etcd, and that close is not this job's
         jobs = dict([*launch.record.lasting.jobs.items(), (allocation.id, False)][-MOST_JOBS:])
         goes_on = phase_on_disk(run) is not None
-        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at)
+        times = {job: at for job, at in times.items() if job in jobs} | {allocation.id: submitted_at}
+        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at, submissions=times)
+    elif allocation.id in times:  # another job may have started since
+        launch.record.hand_on(submitted_at=times[allocation.id])
     return launch
 
 
@@ -348,7 +352,7 @@ class SlurmJob(JobShell, Launcher):
         options, allocation = self._options, self._allocation
         argv, cwd = options.training, None
         if allocation.requeues:
-            argv, cwd = current_command(self.run, argv, 0.0, allocation.id)
+            argv, cwd = command_after_requeue(self.run, argv, allocation.id)
         spec = NodeSpec.of(self.run, self._placement, argv, options.trainers_per_node, "", self.may_requeue)
         return Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
 
