@@ -6,7 +6,7 @@
 
 **Cause.** The 30 s ran while the leader said that it was waiting for a node. And once one version was made, any end was put down to trainers that had chosen to stop.
 
-**Fix.** The 30 s begin only when nobody is awaited. Giving up is a cut, unless a trainer asked to leave with the last version.
+**Fix.** The 30 s begin only when nobody is awaited. Giving up is a cut, unless a trainer asked to leave with the last version. A tester then found that with `lost_after_s` over 30, a validation was cut before its trainer was awaited, so the time is at least twice that while one is active.
 
 **Options.** To call every early end a cut would fail a loop that stops early on purpose.
 

@@ -33,4 +33,4 @@ Charging a stager that is heard but stays silent kept a link of 2 Mbit/s in `sta
 
 **Test.** `test_nor_does_the_slower_of_only_two_set_the_pace` in `tests/simulator/test_stragglers.py`, and `test_a_commit_waits_for_a_peer_whose_gradients_take_long` in `tests/protocol/test_disputes.py`.
 
-**Part of that fix was given up again,** for [bug 5010](bug-5010-late-peer.md): a trainer that would lose updates is waited for. With 5 s for its gradients and an 8 MB model, a tester saw the other fall from 7.5 to 3.5 versions a second. Wrong weights are the worse.
+**Part of that fix was given up again,** for [bug 5010](bug-5010-late-peer.md): a trainer that would lose updates is waited for. With 5 s for its gradients and an 8 MB model, a tester saw the other fall from 7.5 to 3.5 versions a second. Wrong weights are the worse. That cost is bug 8044.

@@ -221,3 +221,13 @@ def test_a_neighbour_that_lags_between_its_steps_still_counts_in_training_on():
         run.pause("trainer-1")
         run.train(6)
         assert session.supply.batches and not any(each.revoked for each in session.supply.batches.values())
+
+
+def test_a_validation_that_is_shorter_than_lost_after_s_does_not_end_training_on():
+    with story(homes=(0,), lost_after_s=60.0) as run:
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(patience_s=None, train_on=TrainOn(versions=VERSIONS))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from, 20)
+        run.keep_busy("trainer-0", 40)
+        run.train(10, within_s=45)

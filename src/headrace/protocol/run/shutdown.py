@@ -330,6 +330,8 @@ class Shutdown:
 
     def _has_stalled(self, now: Instant) -> bool:
         patience_s = max(TRAIN_ON_PATIENCE_S + 3 * self._batch_s(), self._log_state.stop_patience_s or 0)
+        if any(each.node.active for each in self._rounds.statuses()):  # it may yet be found to be busy
+            patience_s = max(patience_s, 2 * self._config.run.lost_after_s)
         return min(self._still_s(now), now.awake - self._cut_off_at) > patience_s
 
     def _is_past_deadline(self, now: Instant) -> bool:
