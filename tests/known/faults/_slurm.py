@@ -11,6 +11,29 @@ def programs(rig):
     return [f"--{role}={shlex.join(rig.command(role))}" for role in ("simulation", "training")]
 
 
+def begin_slowly(user):
+    """Returns a job on two nodes, once it has a backlog that would take long to drain."""
+    job = user.submit(
+        2, programs(user)[0], f"--training={shlex.join(user.command('training', '--compute-s=1'))}"
+    )
+    _rig.until(lambda: len(user.notes.read("step")) > 3, "a backlog")
+    return job
+
+
+def simulates_after_a_refusal(user, held):
+    """Whether that job does, once it is released. In the control, no job is refused first."""
+    if not _rig.CONTROL and user.await_end(user.submit(2, "--trainer-nodes=5"))[0] != "FAILED":
+        raise _rig.CannotTell("the job with the slip was not refused")
+    user.site.run("scontrol", "release", held)
+    user.site.run("scontrol", "update", f"JobId={held}", "StartTime=now")
+
+    def simulates():
+        return "HEADRACE_RESTARTS=1" in user.output(held)
+
+    _rig.until(lambda: simulates() or user.job(held)["JobState"] in ("COMPLETED", "FAILED"), "the held job")
+    return simulates(), f"the job that had waited started the simulation again: {simulates()}"
+
+
 def main(judge, nodes):
     """As the rig's, but `judge` gets a `User` of that Slurm."""
 
