@@ -67,3 +67,6 @@ At 3d6bd041, which also has the fixes to the history, the stagers' draws and the
 The median is 3% lower, within the earlier commit's range. The promises held in all runs. Steps of many small puts were not timed.
 
 At e7e34e05, which also has the fixes for broken links, drains and witnesses, that comparison gave 576, 648 and 663 MB/s against 615, 621 and 631. The median is 4% lower, again within the earlier commit's range.
+
+At 10ccc620, the last of these fixes, it gave 214, 607 and 501 MB/s against 532, 569 and 624. The host was busy: in those six runs its processors were awaited for 3 to 594 s,
+and the goodput fell as that wait rose. So this shows no difference either way. The two runs with like waits, of 37 and 26 s, gave 607 against 569.

@@ -10,6 +10,6 @@
 
 **Options and wrong guesses.** The first thought was to cover only eras that have an item of the wanted kind. That would take the steps of a rare kind for lost whenever a fair draw happened to have none of it. Listing the era as `forgotten` was not done: that makes other stagers stop asking for it, and its probes are still good.
 
-**What is left.** `forgotten` still has no such steps; `status` has only the sentence that the kind is left out. A stager that got its past from other stagers, and read no file, does not know what was left out, and scores' steps are united. That was read from the code, and not shown.
+**What is left.** `forgotten` still has no such steps; `status` has only the sentence that the kind is left out. A stager that got its past from other stagers, and read no file, does not know what was left out, and scores' steps are united. That was read from the code, and not shown. And the rule claims too little if a job stops putting a paired kind: its score omits the earlier steps, though it still has their probes.
 
 **Test.** `test_saved_samples_claim_no_step_whose_pairs_are_left_out` and `test_an_evaluation_claims_no_step_whose_pairs_are_left_out`.
