@@ -6,10 +6,12 @@
 
 **Cause.** Coverage was judged by era over all kinds, so one sample of any kind vouched for its era.
 
-**Fix.** An era from which a wanted sample is left out is not covered, in `SavedSamples` and in a score's `steps`. `SavedSamples` warns if such an era still gives items.
+**Fix.** In `SavedSamples`, an era from which a wanted sample is left out is not covered, and it warns if such an era still gives items.
 
 **Options and wrong guesses.** The first thought was to cover only eras that have an item of the wanted kind. That would take the steps of a rare kind for lost whenever a fair draw happened to have none of it. Listing the era as `forgotten` was not done: that makes other stagers stop asking for it, and its probes are still good.
 
-**What is left.** `forgotten` still has no such steps; `status` has only the sentence that the kind is left out. A stager that got its past from other stagers, and read no file, does not know what was left out, and scores' steps are united. That was read from the code, and not shown. And the rule claims too little if a job stops putting a paired kind: its score omits the earlier steps, though it still has their probes.
+The same rule was put into a score's `steps`, and was undone. Seed 9407 of the check from outside broke H4 with it, 24 times: "held-out loss on 64 of steps []". Saved pairs are also left out until a job has put their kind, so after a plain resume a score had samples and named no step. A tester had seen that, and we took it for claiming too little. But `steps` also promises where the scored samples are from, and one range cannot say both.
 
-**Test.** `test_saved_samples_claim_no_step_whose_pairs_are_left_out` and `test_an_evaluation_claims_no_step_whose_pairs_are_left_out`.
+**What is left.** A score's `steps` and `forgotten`. Both would have to be kept by kind.
+
+**Test.** `test_saved_samples_claim_no_step_whose_pairs_are_left_out`, and for the rest `tests/known/faults/left_out_pairs_are_not_listed_as_forgotten.py`.

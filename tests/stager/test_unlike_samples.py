@@ -79,16 +79,6 @@ def test_an_evaluation_claims_no_step_of_which_members_are_forgotten(tmp_path, p
     assert buffer.steps_of(buffer.draw(10)[0]) == claimed
 
 
-@pytest.mark.parametrize(("left_out", "claimed"), [(0, ((0, 19),)), (90, ((10, 19),))])
-def test_an_evaluation_claims_no_step_whose_pairs_are_left_out(run, left_out, claimed):
-    buffer = EvalBuffer(view_of(run))
-    buffer.reservoir.follow([Era(n, samples=(0, 100), steps=(10 * n, 10 * n + 9)) for n in (0, 1)], 1)
-    for step in range(20):
-        keep(buffer.reservoir, step, "probes", 8, era=step // 10)
-    buffer.reservoir.strata[0].left_out = left_out
-    assert buffer.steps_of(buffer.draw(10)[0]) == claimed
-
-
 @pytest.mark.parametrize("place", ["~/saves", "$HOME/saves"])
 def test_the_place_of_a_save_is_read_as_a_shell_would(tmp_path, monkeypatch, place):
     monkeypatch.setenv("HOME", str(tmp_path))

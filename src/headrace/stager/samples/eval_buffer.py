@@ -224,14 +224,12 @@ class EvalBuffer:
                 at, step = place_of(eras, draw.block.era), draw.block.span.put.step
                 steps[at] = spanning(steps[at], (step, step))
             lacks = tuple(era.number for era, own in zip(eras, steps, strict=True) if own is None)
-        partial = [era for era, stratum in zip(eras, reservoir.strata, strict=True) if stratum.left_out]
-        lacks += tuple(era.number for era in partial)  # another kind's samples do not stand for those
         drawn_from = stretches(
             (era.number not in lacks, own)
             for era, own in zip(eras, steps, strict=True)
             if own or era.samples[reservoir.use]
         )
-        lost = [era.steps for era in eras if era.forgotten[reservoir.use] or era in partial]
+        lost = [era.steps for era in eras if era.forgotten[reservoir.use]]
         return without(drawn_from, lost if self._view.config.simulation.ranks_per_member else ())
 
 
