@@ -10,7 +10,7 @@
 
 **Options and wrong guesses.** The first thought was to cover only eras that have an item of the wanted kind. That would take the steps of a rare kind for lost whenever a fair draw happened to have none of it. Listing the era as `forgotten` was not done: that makes other stagers stop asking for it, and its probes are still good.
 
-The same rule was put into a score's `steps`, and was undone. Seed 9407 of the check from outside broke H4 with it, 24 times: "held-out loss on 64 of steps []". Saved pairs are also left out until a job has put their kind, so after a plain resume a score had samples and named no step. A tester had seen that, and we took it for claiming too little. But `steps` also promises where the scored samples are from, and one range cannot say both.
+The same rule was put into a score's `steps`, and was undone. Saved pairs are also left out while a job has not put their kind, and a tester saw a score omit steps whose probes it had. But `steps` also promises where the scored samples are from, and one range cannot say both. What made us look was a failed seed, and there our guess was wrong: that was [3051](bug-3051-ensembles-loss-names-no-step.md).
 
 **What is left.** A score's `steps` and `forgotten`. Both would have to be kept by kind.
 
