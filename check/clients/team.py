@@ -57,11 +57,11 @@ class Teammate(Training):
             yield from_all(None if self.number else next(columns))[0]
 
     def listed(self, batch: Any) -> list[list[Any]]:
-        """One that has no rows is given another's."""
+        """One that has no rows is given all of the first one's."""
         found: list[list[Any]] = []
         self.rows = []
         for rows in from_all(super().listed(batch)):
-            rows = [] if len(rows) <= 2 and rows == found[: len(rows)] else rows
+            rows = [] if self.rows and rows == found[: self.rows[0]] else rows
             found += rows
             self.rows.append(len(rows))
         return found
