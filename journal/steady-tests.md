@@ -141,7 +141,7 @@ Its run now has `stock = "memory"`, which is the setting for training on all of 
 |---|---|---|---|
 | `test_uneven[late_start]` | The product: [lost replays were not made up for](bugs/bug-cut-batches-replayed-too-little.md). | The judge allows an excess of 32 fresh samples. Five runs had 19 to 31. | They are owed. Five runs had 11 to 17. |
 | `test_validations_hide_no_overload[5-15]` | The product: [the keep rate crept up](bugs/bug-keep-rate-crept-up.md). | The seed that passed had a rate of 0.9, one cycle before the test looked. | The test looks in each of its last three cycles. |
-| `test_fields_and_electrons_arrive_exact_and_teach_both_laws` | The test: trainers that fall behind for 30 s are an overload, which is thinned. | With 0.25 s added to each batch, 82% of the samples were thinned, and the error was 0.078, for 0.019. The bound is 0.1. | Its run has `stock = "memory"`, and must thin nothing. |
+| `test_fields_and_electrons_arrive_exact_and_teach_both_laws` | The test: trainers that fall behind for 30 s are an overload, which is thinned. | With 0.25 s added to each batch, 82% of the samples were thinned, and the error was 0.078, for 0.019. The bound is 0.1, so the failure itself was not repeated. | Its run has `stock = "memory"`, and must thin nothing. |
 | `test_many_fields_of_no_bytes_end_within_the_bound` | Probably the test: the put makes 12,000 objects, which can set off a full collection of what earlier tests left. | With one due, the put took 0.42 s and kept nothing, as in the failure. That failure left no trace to confirm it. | It collects first. |
 | `test_under_overload_replays_take_no_time_from_fresh_samples` | The test: over 24 seeds the ratio is 0.995, give or take 0.018, and the bound is 0.97. | [96 seeds](fair-draws-left-open.md) | It has those 96, on eight processes, and the same bound. That leaves about one failure in 300 sets of draws. |
 

@@ -13,3 +13,6 @@
 **Cost.** About 8 bytes of a file for each use. Files of format 6 still have only the last, so for uses from that time the serving and the excuse stay as they were.
 
 **Test.** `tests/histories`, whose random histories go back to checkpoints of earlier jobs, and `tests/ledger/test_retrains.py`.
+
+**With no fault.** An independent check resumed a run on two stagers and retrained it: 960 of 960 saved samples were fresh twice, and none on one stager. I13 had that as an exception, and it is now listed with this bug.
+`tests/known/faults/fresh_on_every_node_after_a_resume.py` shows it. No fix was tried.
