@@ -1587,3 +1587,15 @@ Seed 9501 then got further, and failed D5 three times over the `ring_full` of wh
 
 With that rule its fifth run passed, at 21ebb956. Faults depend on timing, so that run had no retrain.
 A second reader found the rule less strict than the old one, so it is only `patches/ring-full-in-an-outage.patch`, for commit 24908438. The judge can therefore still fail a sound ensemble on D5.
+
+## Seeds 27201 to 27220, at commit 7369b1a0
+
+Each had two cores to itself, and 18 of the 20 passed.
+
+| Seed | Broke | Cause |
+|---|---|---|
+| 27209 | F5, G3, G6, G12, V10 | The check's own team took a copy of three rows for real ones, as it knew only copies of two. It now knows a copy of all the first one's rows. A second reader found from the records that the copy had no weight, and that the new rule is as strict. The seed then passed. |
+| 27217 | R4, H4, M2 | [7037](bugs/bug-7037-feeder-crashes-as-a-shared-ring-goes.md), now fixed, and [3051](bugs/bug-3051-ensembles-loss-names-no-step.md). M2, 585 samples `lagged` after another run's fault, was not traced. |
+
+Of 18 seeds before those, at 10ccc620 (9401 to 9409 and 27101 to 27109), two failed. 9407 showed 3051. In 27108, H5 saw 35 held-out stretches of 264, where the seed draws 41:
+the other six were lost with a stager, and the judge counts those for training. No drawn stretch was trained on. The judge is unchanged, so it can still fail a sound run in that way.

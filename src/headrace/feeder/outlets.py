@@ -266,8 +266,8 @@ class Outlets:
 
     def _share_out(self) -> None:
         self._is_sharing_out, now = False, self._host.now()
-        for shared in self._rings.values():
-            if shared.claims:
+        for shared in list(self._rings.values()):  # a ring goes once its last laggard has given way
+            if shared.claims and shared.first in self._rings:
                 share_out(shared.claims, shared.sources, now, shared.is_replaced)
 
 

@@ -34,7 +34,9 @@ def check(top):
     keeper, stagers = role("keeper", "a"), {node: role("stager", node) for node in "ab"}
     role("feeder", "s")
     trainers = {
-        node: start(python(top, f"{node}.py", TRAINING, top / node), log, HEADRACE_RUN=run, HEADRACE_NODE=node)
+        node: start(
+            python(top, f"{node}.py", TRAINING, top / node), log, HEADRACE_RUN=run, HEADRACE_NODE=node
+        )
         for node in "ab"
     }
     until(lambda: status(run).get("trainers") == 2, "both trainers")

@@ -31,7 +31,12 @@ def check(top):
         second.wait(120)
     last = headrace.Ledger.open(run).held_out_losses()[-1]
     rows = map(json.loads, notes.read_text().splitlines())
-    scored = {step for row in rows if (row["use"], row["version"]) == ("evaluate", last.version) for step, _ in row["marks"]}
+    scored = {
+        step
+        for row in rows
+        if (row["use"], row["version"]) == ("evaluate", last.version)
+        for step, _ in row["marks"]
+    }
     if not scored:
         raise rig.CannotTell("the second job scored nothing")
     unnamed = [step for step in sorted(scored) if not any(lo <= step <= hi for lo, hi in last.steps)]

@@ -1,0 +1,9 @@
+# 2054: another run's fault cost samples
+
+**How it showed.** Seed 27217 broke M2 once: 585 samples of one attached run were `lagged` after a fault of another.
+
+**Who found it.** The check from outside.
+
+**Cause.** Not traced. In that run a feeder crashed nine times of [7037](bug-7037-feeder-crashes-as-a-shared-ring-goes.md), and ranks waited for a core in 0.86 of their calls, so it may be N10.
+
+**Fix.** None was tried.
