@@ -7,3 +7,5 @@
 **Cause.** Not traced. In that run a feeder crashed nine times of [7037](bug-7037-feeder-crashes-as-a-shared-ring-goes.md), and ranks waited for a core in 0.86 of their calls, so it may be N10.
 
 **Fix.** None was tried.
+
+**After 7037's fix** the seed was run once more, on shared cores. No feeder crashed, but M2 broke again, by one sample, and D5 found 13 `lagged` with no cause that it knew. So the crashes were not the whole cause.
