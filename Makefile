@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-SOURCES := pyproject.toml constraints.txt $(wildcard src/headrace/core/*.c)
+SOURCES := pyproject.toml constraints.txt $(wildcard src/headrace/core/native/*.c)
 ETCD := $(BIN)/python -m headrace.keeper.etcd.binary > /dev/null
 
 # Many tests start some twenty processes, so one worker for every three cores is plenty.

@@ -12,8 +12,8 @@ from typing import Any
 
 import numpy as np
 
-from headrace.core.config import MB, Config, SimulationSettings
-from headrace.core.event_buffer import EventBuffer
+from headrace.core.settings.config import MB, Config, SimulationSettings
+from headrace.core.stored.event_buffer import EventBuffer
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch

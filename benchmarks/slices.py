@@ -19,10 +19,10 @@ import numpy as np
 
 from headrace.core import layout
 from headrace.core.columns import checksum
-from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import Plan, Slice
-from headrace.core.records import Decision
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Decision
 from headrace.core.stretches import Stretches
 from headrace.protocol.effects import Stream
 from headrace.protocol.round.allreduce import Assigned

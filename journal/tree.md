@@ -24,3 +24,11 @@ Each was split by subject, with no change of logic: twelve simulator seeds, of 4
 | `CheckpointSchedule` | 505 | `Commits`, `Restores` and `Offers`. It keeps the words for people. |
 
 `Commits` and `Restores` each have to know whether the other is under way (C4, C5). `Restores` holds `Commits`, which is handed only that one question, so the imports have no circle.
+
+## `core/` in folders
+
+`core/` had grown to 61 flat files. Fifty went into five folders, in one commit, and twelve simulator seeds kept their fingerprints.
+The plan had three (`native/`, `stored/`, `settings/`). That left 20 files on top, nine of which were about just two subjects, so `transfer/` and `monitoring/` came too.
+No module stays behind to forward imports: none of these names is in the documented API.
+
+The limit of 400 lines a class went at the same time. The nine largest classes had 379 to 400, and 2,311 statements assigned several values at once: it had packed lines, and not split classes.

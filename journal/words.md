@@ -4,6 +4,7 @@ The older files of this journal use names that the code no longer has. This tabl
 
 | Then | Now |
 |---|---|
+| The flat files of `core/`, such as `core/records.py`, `core/run.py`, `core/fetch.py`, `core/metrics.py` and `core/_sums.c` | the same names under `core/stored/`, `settings/`, `transfer/`, `monitoring/` and `native/` |
 | `wire/`; `wire/run.py`; `wire/snapshot.py` | `transport/`; `core/run.py`; `storage/snapshot.py` |
 | `keeper/etcd/`, `keeper/disk.py`, `keeper/interfaces.py` | the same under `storage/` |
 | `producer/ring.py`, `writer.py`, `handover.py`; `feeder/reader.py` | `ring/layout.py`, `writer.py`, `handover.py`; `ring/reader.py` |

@@ -10,7 +10,7 @@ from pathlib import Path
 from benchmarks.control.puppets import FeederPuppet, StagerPuppet
 from benchmarks.topology.roles import die_with_parent
 from headrace.core.host import NOTHING, Receiver
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.host import RealHost
 from headrace.transport.link import SocketLink
 from headrace.transport.loop import Loop

@@ -27,7 +27,7 @@ from benchmarks.control import crowd
 from benchmarks.harness.drive import add_directory_options, new_directory
 from benchmarks.topology.roles import die_with_parent
 from benchmarks.topology.site import GONE, live_status
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.keeper.service import run_keeper
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.stager.service import serve

@@ -8,16 +8,16 @@ result. A feeder's has the real `FeederUplink`. Both write a busy node's rows fo
 from functools import lru_cache, partial, reduce
 from operator import xor
 
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.layout import Layout, Member, Routes
 from headrace.core.messages import Announcement, Assignment, FeederAssignment, FeederReport, Hello, Status
 from headrace.core.messages import status as parts
-from headrace.core.metrics import StagerMetrics, TrainerMetrics
-from headrace.core.records import Contribution, Held, Offered, PartialSum, pack_spans
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import StagerMetrics, TrainerMetrics
+from headrace.core.monitoring.trace import Recorder
 from headrace.core.samples import PutId, Span
-from headrace.core.trace import Recorder
+from headrace.core.settings.run import Run
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Contribution, Held, Offered, PartialSum, pack_spans
 from headrace.feeder.uplink import FANOUT, FeederUplink
 from headrace.stager import metrics, stager
 from headrace.stager.control import Uplink

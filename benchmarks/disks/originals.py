@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import headrace
 from headrace.client.close_detector import committed_on_disk
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from tests.system.rig import PATIENCE_S, Rig, until
 
 ENDS = ("crashed", "closed")

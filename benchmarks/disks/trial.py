@@ -16,12 +16,12 @@ import headrace
 from benchmarks.disks.damage import SAMPLES, SHARED, full_disk, spoil
 from benchmarks.disks.originals import Original, copy
 from headrace.client.close_detector import latest_pointer
-from headrace.core.archive import Manifest
 from headrace.core.columns import checksum
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.records import Commit, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.records import Commit, Phase
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
 from headrace.storage.disk import KINDS, list_files, read_pointer

@@ -13,8 +13,8 @@ from statistics import median
 import torch
 
 from benchmarks.diverging.trainings import WITHIN, Training, train
-from headrace.core.divergence import LossWatch
-from headrace.core.records import Decision
+from headrace.core.monitoring.divergence import LossWatch
+from headrace.core.stored.records import Decision
 
 TRAINED_AT = 150
 

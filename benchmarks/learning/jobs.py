@@ -18,8 +18,8 @@ import msgspec
 import numpy as np
 
 import headrace
-from headrace.core.run import Run
 from headrace.core.samples import Holdout, PutId
+from headrace.core.settings.run import Run
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
 from headrace.examples.turbulence.simulate import put_step, wait_for_trainers
 

@@ -17,13 +17,13 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.ledger.writers import RANKS_A_NODE, ROUNDS_A_STEP, SAMPLE_BYTES, STEP_S, Traffic
-from headrace.core import records
-from headrace.core.archive import Manifest
 from headrace.core.columns import checksum
-from headrace.core.config import MB
-from headrace.core.records import CommitPointer, FileRef, Held, Phase
-from headrace.core.run import Run
 from headrace.core.samples import Span
+from headrace.core.settings.config import MB
+from headrace.core.settings.run import Run
+from headrace.core.stored import records
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.records import CommitPointer, FileRef, Held, Phase
 from headrace.ledger.compaction import compact_for_keeper
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import LogState

@@ -18,7 +18,7 @@ import psutil
 
 from benchmarks.ledger import history
 from benchmarks.ledger.writers import PUT_SAMPLES, ROUNDS_A_STEP, STEP_S, Traffic
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.keeper.peers import PeerLinks
 from headrace.launch.rundir import create_run, free_keepers, render
 from headrace.ledger.source import Source

@@ -52,12 +52,12 @@ from benchmarks.ledger.writers import (
 )
 from benchmarks.topology.roles import die_with_parent
 from benchmarks.topology.site import cpu_s, live_status
-from headrace.core import records
-from headrace.core.archive import Generation
-from headrace.core.config import LedgerSettings
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import EventBatches, Message
-from headrace.core.run import Run
+from headrace.core.settings.config import LedgerSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored import records
+from headrace.core.stored.archive import Generation
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.keeper import Keeper
 from headrace.keeper.service import MAX_LINKS

@@ -15,12 +15,12 @@ from functools import partial
 
 import numpy as np
 
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import EventBatches, FeederAssignment, FeederReport, Message
-from headrace.core.records import Contribution, EventBatch, Held, Offered, PartialSum, pack_spans
-from headrace.core.run import Run
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.run import Run
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Contribution, EventBatch, Held, Offered, PartialSum, pack_spans
 from headrace.feeder.backlog import reach
 from headrace.feeder.held_put import block_samples
 from headrace.feeder.sender import TURN_BYTES

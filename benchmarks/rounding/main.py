@@ -15,8 +15,8 @@ import numpy as np
 import torch
 
 from benchmarks.rounding import tasks
-from headrace.core import sums
 from headrace.core.layout import ModelSpec
+from headrace.core.native import sums
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import HostWriter
 

@@ -31,7 +31,7 @@ from benchmarks.harness.workload import Workload
 from benchmarks.scaling import interference, peer
 from benchmarks.scaling.interference import Interference
 from benchmarks.scaling.peer import Command
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger.source import MissingFile
 from headrace.watch import timeline
 

@@ -37,7 +37,7 @@ from benchmarks.harness.records import (
 )
 from benchmarks.harness.samples import Source, Verifier, make_keys
 from headrace import Producer
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.feeder.service import FeederService
 from headrace.keeper.service import run_keeper
 from headrace.stager.service import serve

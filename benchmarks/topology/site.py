@@ -18,7 +18,7 @@ from benchmarks.harness.records import Desk
 from benchmarks.harness.watcher import Sweeper
 from benchmarks.topology.roles import MAX_SHARED_FILES, members, owners_path
 from headrace.core.messages import Ask
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.keepers import ask
 
 SWEEP_EVERY_S = 0.1

@@ -27,7 +27,7 @@ from benchmarks.weather import schedule
 from benchmarks.weather.figures import headline
 from benchmarks.weather.machine import Trial
 from benchmarks.weather.run import measure
-from headrace.core.config import TrainingSettings
+from headrace.core.settings.config import TrainingSettings
 
 TAIL_S = 3.0  # after the last stretch, for the steps that began in it
 NEEDS = {"headrace": [], "ddp": ["adios2"], "ddp_half": ["adios2"], "torchft": ["adios2", "torchft"]}

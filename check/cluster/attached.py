@@ -9,7 +9,7 @@ import json
 from check.cluster.cluster import Cluster
 from check.mix import attached_mix
 from check.records import read
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.attachment import Attachment, open_first
 
 

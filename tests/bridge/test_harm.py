@@ -22,7 +22,7 @@ from headrace.bridge import join_watch
 from headrace.bridge.stream import check_private
 from headrace.bridge.writer import FailureNote
 from headrace.core.errors import HeadraceError
-from headrace.core.joining import JOINING
+from headrace.core.settings.joining import JOINING
 from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
 from tests.bridge.rig import LOOPBACK

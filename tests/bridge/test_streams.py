@@ -12,7 +12,7 @@ import pytest
 from headrace import HeadraceError
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.columns import parse_attributes
-from headrace.core.records import RankClosed
+from headrace.core.stored.records import RankClosed
 from tests.bridge.rig import LOOPBACK
 from tests.producer.rig import World
 from tests.system.rig import ENV

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.launch.slurm.chain import coming_simulation
 from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.starts import StartsWriter

@@ -7,7 +7,7 @@ import pytest
 import headrace
 from headrace.client import client
 from headrace.core.messages import Stop
-from headrace.core.records import CommitPointer, Phase
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.launch.rundir import create_run
 from headrace.transport.keepers import Replies
 

@@ -15,8 +15,8 @@ from statistics import median
 import pytest
 
 import headrace
-from headrace.core.config import parse_config
-from headrace.core.run import Run
+from headrace.core.settings.config import parse_config
+from headrace.core.settings.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run
 from headrace.ring.endings import bytes_left_behind

@@ -11,9 +11,9 @@ import pytest
 import headrace
 from headrace.client.close_detector import phase_on_disk
 from headrace.client.exits import STOP_FILE
-from headrace.core.metrics import SinceOpened
-from headrace.core.records import Decision, Phase, Version
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import SinceOpened
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Decision, Phase, Version
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.watch.overview import Watcher

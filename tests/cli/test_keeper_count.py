@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.move import note_begun
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm.job import _count_keepers

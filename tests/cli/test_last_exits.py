@@ -18,8 +18,8 @@ from headrace.cli import follow
 from headrace.client.exits import EXITS_FILE, STOP_FILE, Lasting, forget_stop, handed_on, is_stop_asked
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import ATTEMPT_BITS
-from headrace.core.records import CommitPointer, Decision, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, Decision, Phase
 from headrace.launch import reaper
 from headrace.launch.record import Launch
 from headrace.launch.rundir import create_run

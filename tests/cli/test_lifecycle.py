@@ -7,8 +7,8 @@ from random import Random
 import pytest
 
 from headrace.core.messages import Stop
-from headrace.core.records import Phase
-from headrace.core.retraining import AWAITS_RETRAIN
+from headrace.core.settings.retraining import AWAITS_RETRAIN
+from headrace.core.stored.records import Phase
 from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchStage, Lifecycle
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,

@@ -9,8 +9,8 @@ import pytest
 
 from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, forget_stop, try_to_write
 from headrace.client.outcome import RunState, outcome_of
-from headrace.core.records import FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef, Phase
 from headrace.launch import record, starts
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job

@@ -14,8 +14,8 @@ from headrace.client.outcome import LaunchEvidence, RunState, SimulationApart, c
 from headrace.client.slurm_queue import was_any_queued
 from headrace.client.training_order import order_training, read_orders
 from headrace.core.errors import HeadraceError
-from headrace.core.records import FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef, Phase
 from headrace.launch.attachment import Attachment, detach
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job, simulation_job

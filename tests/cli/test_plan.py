@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from headrace.cli.plan import describe, predict
 from headrace.cli.plan_round import Job, Network
-from headrace.core.config import Config, parse_config
+from headrace.core.settings.config import Config, parse_config
 from headrace.launch.rundir import create_run
 
 SMALL = Job(64, 1, 6.3e6, 2.0, 65536, 8, 1_000_000, 128, 0.5)

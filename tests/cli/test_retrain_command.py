@@ -11,9 +11,9 @@ import pytest
 from headrace.client.training_order import refuse_called_off
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Answer
-from headrace.core.records import Phase, Retraining, RetrainRequest
-from headrace.core.retraining import requested
-from headrace.core.run import Run
+from headrace.core.settings.retraining import requested
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase, Retraining, RetrainRequest
 from headrace.launch.rundir import create_run
 
 command = import_module("headrace.client.retrain")

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 import headrace
-from headrace.core.config import Config, parse_config
+from headrace.core.settings.config import Config, parse_config
 from headrace.launch.rundir import NOTES, render
 
 KEYS = [key for section in msgspec.to_builtins(Config()).values() for key in section]

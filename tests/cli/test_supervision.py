@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.children import THREAD_VARIABLES, ChildFactory
 from headrace.launch.supervisor import LOG_LIMIT_BYTES
 

@@ -18,8 +18,8 @@ from headrace.client.training_order import (
     refuse_called_off,
 )
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.launch.children import ChildFactory
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm.job import SlurmJob

@@ -10,7 +10,7 @@ import headrace
 from headrace.client.close_detector import last_close
 from headrace.client.exits import Exits, ExitsWriter, last_launch
 from headrace.client.outcome import outcome_of
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from tests.cli.programs import simulation, training
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 

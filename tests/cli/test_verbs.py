@@ -17,8 +17,8 @@ import torch
 import headrace
 from headrace.cli import demo
 from headrace.client.close_detector import phase_on_disk
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.examples.turbulence.evaluate import score
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.examples.turbulence.surrogate import Surrogate

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import HealthCheck, assume, given, settings
 
 from headrace import Producer, Ragged
-from headrace.core.records import Offered
+from headrace.core.stored.records import Offered
 from headrace.ring.declaration import read_recipe
 from headrace.ring.reader import RingReader
 from tests.meshes import reference

@@ -14,7 +14,7 @@ import pytest
 
 import headrace
 from headrace.core.columns import POSITION, parse_attributes, parse_schema
-from headrace.core.records import Offered, RankClosed
+from headrace.core.stored.records import Offered, RankClosed
 from headrace.ring.endings import endings_of_node
 from tests.clients.build import PREFIX_VARIABLE, ROOT, SANITIZE, cmake, installed, need, run
 from tests.meshes import reference

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.config import MB, parse_config
-from headrace.core.memory_budget import ring_bytes
-from headrace.core.run import Run
 from headrace.core.samples import Permutation, PutId
+from headrace.core.settings.config import MB, parse_config
+from headrace.core.settings.memory_budget import ring_bytes
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import render
 from headrace.ring.reader import RingReader
 from headrace.transport import sockets

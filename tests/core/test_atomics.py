@@ -2,7 +2,7 @@ import struct
 
 import pytest
 
-from headrace.core import atomics
+from headrace.core.native import atomics
 from headrace.ring.layout import Geometry, Ring
 
 native_only = pytest.mark.skipif(not atomics.NATIVE, reason="the native atomics were not built")
@@ -22,7 +22,7 @@ def test_every_word_of_a_ring_goes_through_the_atomics():
     geometry = Geometry(slots=8, names_bytes=64)
     ring = Ring(bytearray(geometry.data_at), geometry)
     parts = (ring.header, ring.header_floats, ring.queue, ring.table)
-    assert {type(words).__module__ for words in parts} == {"headrace.core._atomics"}
+    assert {type(words).__module__ for words in parts} == {"headrace.core.native._atomics"}
 
 
 @native_only

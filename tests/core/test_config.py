@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
+from headrace.core.settings.config import Config, parse_config
 
 WEIGHTED = '[drops]\npolicy = "weighted"\n'
 

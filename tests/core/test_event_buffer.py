@@ -5,8 +5,9 @@ from itertools import count, pairwise
 from hypothesis import given
 from hypothesis import strategies as st
 
-from headrace.core.event_buffer import FIRST_RESEND_S, LAST_RESEND_S, EventBuffer
-from headrace.core.records import (
+from headrace.core.samples import PutId, Span
+from headrace.core.stored.event_buffer import FIRST_RESEND_S, LAST_RESEND_S, EventBuffer
+from headrace.core.stored.records import (
     Dropped,
     RankClosed,
     RankOpened,
@@ -16,7 +17,6 @@ from headrace.core.records import (
     TrainerEvent,
     unpack_rows,
 )
-from headrace.core.samples import PutId, Span
 
 
 @given(st.lists(st.sampled_from(["write", "deliver", "lose", "confirm", "wait", "reroute"]), max_size=60))
@@ -80,8 +80,8 @@ def test_it_fills_up_while_nothing_is_confirmed_and_empties_again():
 
 
 def test_a_full_one_takes_little_more_memory_than_its_bound_and_sends_a_little_at_a_time(monkeypatch):
-    monkeypatch.setattr("headrace.core.event_buffer.MAX_BYTES", most := 1 << 18)
-    monkeypatch.setattr("headrace.core.event_buffer.MOST_BYTES_AT_ONCE", most // 8)
+    monkeypatch.setattr("headrace.core.stored.event_buffer.MAX_BYTES", most := 1 << 18)
+    monkeypatch.setattr("headrace.core.stored.event_buffer.MOST_BYTES_AT_ONCE", most // 8)
     event_buffer, steps = EventBuffer(1), count()
     tracemalloc.start()
     try:

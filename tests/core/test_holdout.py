@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from headrace.core.config import Config, RunSettings, SimulationSettings, TrainingSettings
 from headrace.core.samples import Holdout, PutId
+from headrace.core.settings.config import Config, RunSettings, SimulationSettings, TrainingSettings
 
 
 def holdout(share, seed=0, ranks_per_member=1):

@@ -7,8 +7,8 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from headrace.core import int8, sums
 from headrace.core.layout import ModelSpec, cut_into_slices
+from headrace.core.native import int8, sums
 
 
 def levels(mantissa):

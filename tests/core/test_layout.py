@@ -7,7 +7,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from headrace.core import int8
 from headrace.core.layout import (
     MAX_SLICE_BYTES,
     MIN_SLICE_BYTES,
@@ -18,6 +17,7 @@ from headrace.core.layout import (
     arrange,
     cut_into_slices,
 )
+from headrace.core.native import int8
 
 
 def members(ids):

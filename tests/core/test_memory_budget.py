@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from headrace.core.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
-from headrace.core.memory_budget import (
+from headrace.core.settings.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
+from headrace.core.settings.memory_budget import (
     PROCESS_BYTES,
     Models,
     batch_room_bytes,

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
-from headrace.core.run import rack_name
+from headrace.core.settings.run import rack_name
 from tests.core.test_layout import places
 
 

@@ -7,9 +7,9 @@ import pytest
 import torch
 from torch import nn
 
-from headrace.core import sums
 from headrace.core.layout import ModelSpec
-from headrace.core.sums import CHUNK, Kernel, add, scale, widen
+from headrace.core.native import sums
+from headrace.core.native.sums import CHUNK, Kernel, add, scale, widen
 from headrace.trainer.state.replica import TorchReplica
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")

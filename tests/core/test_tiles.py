@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from headrace.core import tiles
+from headrace.core.native import tiles
 
 
 def cell_at(cell, size, wrap):

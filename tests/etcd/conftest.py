@@ -7,8 +7,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from headrace.core.config import Config, RunSettings
-from headrace.core.run import Run
+from headrace.core.settings.config import Config, RunSettings
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.client import AdminClient, EtcdClient, NoAnswer
 from headrace.storage.etcd.process import EtcdSupervisor
 from headrace.storage.etcd.settings import client_addresses, write_credentials

@@ -15,8 +15,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
+from headrace.core.stored.checksums import seal_json, unseal_json
 from headrace.storage.etcd import custody, process
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
 from headrace.storage.etcd.roll_call import go_on_without

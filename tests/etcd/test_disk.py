@@ -10,8 +10,8 @@ import pytest
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import DiskSpace
-from headrace.core.records import CommitPointer, Decision, FileRef, Phase
-from headrace.core.run import SETTLED_FILE, Run, check_settled, settle
+from headrace.core.settings.run import SETTLED_FILE, Run, check_settled, settle
+from headrace.core.stored.records import CommitPointer, Decision, FileRef, Phase
 from headrace.storage.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
 from headrace.storage.interfaces import Mark
 from tests.ledger.book import Book

@@ -8,7 +8,7 @@ import msgspec
 import psutil
 import pytest
 
-from headrace.core.config import RunSettings
+from headrace.core.settings.config import RunSettings
 from headrace.storage.etcd.settings import client_addresses, peer_addresses, write_credentials
 
 

@@ -271,7 +271,7 @@ def test_etcd_dies_with_its_keeper(new_cluster):
     cluster = new_cluster(1)
     (cluster.run.directory / "run.toml").write_text(f"run.keepers = {list(cluster.run.config.run.keepers)}")
     script = (
-        "import sys; from headrace.core.run import Run;"
+        "import sys; from headrace.core.settings.run import Run;"
         "from headrace.storage.etcd.process import EtcdSupervisor;"
         "EtcdSupervisor(Run.open(), 0).start(); sys.stdin.read()"
     )

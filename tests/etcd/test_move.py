@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, locked
+from headrace.core.settings.run import Run, locked
 from headrace.keeper import service
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import render

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.config import MB
 from headrace.core.messages import DiskRoom, DiskSpace, Heartbeat
-from headrace.core.records import CommitPointer, Evaluated, FileRef, KeptCheckpoint, Phase
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import CommitPointer, Evaluated, FileRef, KeptCheckpoint, Phase
 from headrace.keeper.room import PATIENCE_S, RoomMaker
 from headrace.protocol.log.peers import HeartbeatHeard, Peers
 from headrace.storage import space

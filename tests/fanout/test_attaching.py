@@ -8,8 +8,8 @@ import pytest
 
 import headrace
 from headrace import HeadraceError, LocalRun
-from headrace.core.attachments import check_alike, note_ended_before, on_one_stream, wanting_samples
-from headrace.core.run import Run
+from headrace.core.settings.attachments import check_alike, note_ended_before, on_one_stream, wanting_samples
+from headrace.core.settings.run import Run
 from headrace.feeder.outlets import Outlets
 from headrace.launch.attachment import Attachment, detach, forget_attachment, open_first, settings_like
 from headrace.launch.rundir import create_run, free_keepers

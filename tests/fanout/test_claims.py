@@ -11,9 +11,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, parse_schema
-from headrace.core.config import MB, Config
 from headrace.core.messages import FeederAssignment
-from headrace.core.records import (
+from headrace.core.samples import Permutation
+from headrace.core.settings.config import MB, Config
+from headrace.core.stored.records import (
     Doubted,
     Dropped,
     Held,
@@ -24,7 +25,6 @@ from headrace.core.records import (
     Unrecorded,
     unpack_rows,
 )
-from headrace.core.samples import Permutation
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.outlets import share_out
 from headrace.producer.budget import Stopwatch
@@ -313,7 +313,7 @@ def test_a_ring_with_no_run_attached_has_no_marks_for_any():
 @pytest.mark.parametrize("seed", range(40))
 def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, monkeypatch):
     random = Random(seed)
-    monkeypatch.setattr("headrace.core.event_buffer.MAX_BYTES", random.choice([2000, 8 * MB]))
+    monkeypatch.setattr("headrace.core.stored.event_buffer.MAX_BYTES", random.choice([2000, 8 * MB]))
     node = Node(seed, random.choice([2, 4, 8, 100]), random.choice([24, 64, 256]))
     node.attach()
     for _ in range(60):

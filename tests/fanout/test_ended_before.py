@@ -6,9 +6,9 @@ from contextlib import closing
 import numpy as np
 
 import headrace
-from headrace.core.attachments import ended_before, note_ended_before
-from headrace.core.records import Ended, RankClosed, RankOpened
-from headrace.core.run import Run
+from headrace.core.settings.attachments import ended_before, note_ended_before
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Ended, RankClosed, RankOpened
 from headrace.launch.attachment import Attachment, _endings_of
 from headrace.launch.rundir import create_run
 from tests.ledger.book import FEEDER, Book

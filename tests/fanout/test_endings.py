@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import headrace
-from headrace.core.attachments import wanting_samples
+from headrace.core.settings.attachments import wanting_samples
 from headrace.launch.lifecycle_events import CloseEarly
 from tests.system.rig import PATIENCE_S, until
 

@@ -1,6 +1,6 @@
 """What a reader of the ledger concludes from an attached run's own rows."""
 
-from headrace.core.records import Missed, Phase, RankClosed, SignedOff, Tapped
+from headrace.core.stored.records import Missed, Phase, RankClosed, SignedOff, Tapped
 from tests.ledger.book import FEEDER, Book
 
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 
 import headrace
-from headrace.core.attachments import wanting_samples
+from headrace.core.settings.attachments import wanting_samples
 from headrace.watch.overview import overview
 from headrace.watch.terminal import _runs
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, Rig, samples, until

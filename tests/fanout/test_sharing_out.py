@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.feeder import outlets
 from headrace.launch.rundir import create_run
 

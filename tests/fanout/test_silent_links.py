@@ -13,7 +13,7 @@ import pytest
 
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, FeederAssignment, Taken
-from headrace.core.records import Doubted
+from headrace.core.stored.records import Doubted
 from headrace.transport.frames import Outbox
 from tests.fanout import test_claims
 from tests.fanout.test_claims import SAMPLES, Node, PlayedRun, total

@@ -11,7 +11,7 @@ import pytest
 import headrace
 from headrace.client.close_detector import last_close
 from headrace.client.exits import EXITS_FILE, JOINED_VARIABLE, Exits, try_to_write
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage import snapshot
 from tests.stored.test_runs import unpack

@@ -12,7 +12,7 @@ import torch
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Standing
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.follower import mailbox
 from headrace.follower.mailbox import MAPPED_FROM_BYTES, MOST_SPARES, Delivery, Postbox, collect, contents
 from headrace.storage import snapshot

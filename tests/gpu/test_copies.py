@@ -8,10 +8,10 @@ import torch
 from torch import nn
 
 from headrace.core.columns import encode_schema
-from headrace.core.config import Config, RunSettings
 from headrace.core.host import NOTHING
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, RunSettings
 from headrace.trainer.batch import Batch
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.int8 import DeviceBlocks

@@ -6,7 +6,9 @@ import numpy as np
 from msgspec import msgpack
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.records import (
+from headrace.core.samples import PutId, Span
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import (
     Commit,
     Decision,
     EventBatch,
@@ -21,9 +23,7 @@ from headrace.core.records import (
     RetrainRequest,
     Version,
 )
-from headrace.core.run import Run
-from headrace.core.samples import PutId, Span
-from headrace.core.undoing import Undone
+from headrace.core.stored.undoing import Undone
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.recovery.takeovers import Takeover
 from headrace.stager.past.carry_over import CarryOver

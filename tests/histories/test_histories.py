@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from headrace.core.columns import with_meaning
-from headrace.core.meanings import meaning_of
-from headrace.core.records import EventBatch, Reason
+from headrace.core.stored.meanings import meaning_of
+from headrace.core.stored.records import EventBatch, Reason
 from headrace.launch.rundir import create_run
 from tests.histories.in_process import SCHEMA, Job
 from tests.histories.model import ROWS, play

@@ -6,7 +6,7 @@ from msgspec import inspect
 
 from headrace.core.columns import checksum
 from headrace.core.messages import Cargo
-from headrace.core.records import pack_rows
+from headrace.core.stored.records import pack_rows
 from tests.hostile.attacker import framed
 
 # No string may look like host:port, or a role would look the name up.

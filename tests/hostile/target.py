@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.settings import CLIENT_SOCKET, PEER_SOCKET
 from tests.system.rig import Rig, until
 

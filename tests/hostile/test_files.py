@@ -14,9 +14,9 @@ import safetensors.torch
 import torch
 
 from headrace import HeadraceError, Ledger
-from headrace.core.config import Config
-from headrace.core.records import EventBatch, Segment
-from headrace.core.run import Run, create_secret
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run, create_secret
+from headrace.core.stored.records import EventBatch, Segment
 from headrace.launch.rundir import render
 from headrace.storage import snapshot
 
@@ -90,7 +90,7 @@ def test_a_pickle_in_a_checkpoints_place_is_not_run(tmp_path):
 )
 def test_a_senseless_batch_fails_the_audit_and_leaves_the_ledger_readable(rows, monkeypatch):
     """Keepers file event batches unopened, so one bad writer must not cost a run all of its records."""
-    monkeypatch.setattr("headrace.core.records.MAX_BATCH_BYTES", 1 << 20)
+    monkeypatch.setattr("headrace.core.stored.records.MAX_BATCH_BYTES", 1 << 20)
     segment = Segment(1, None, 0.0, [EventBatch(7, 1, rows, {}, [], [], False)])
     tracemalloc.start()
     ledger = Ledger([segment], Config(), read_checkpoint=None)

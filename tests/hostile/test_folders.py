@@ -6,8 +6,8 @@ import shlex
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import TRUST_VARIABLE, make_private
-from headrace.core.run import Run
+from headrace.core.settings.privacy import TRUST_VARIABLE, make_private
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import create_run
 from tests.hostile.test_private_files import NOBODY, command
 

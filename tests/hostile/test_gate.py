@@ -37,7 +37,7 @@ with adios2.Stream(io, "sim", "w") as stream:
         stream.end_step()
 """
 READER = """
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.gate import guard_sst
 guard_sst(Run.open(sys.argv[1]))
 with adios2.Stream(io, "sim", "r") as stream:

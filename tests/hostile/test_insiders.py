@@ -35,8 +35,8 @@ from headrace.core.messages import (
     WantUpdates,
     all_messages,
 )
-from headrace.core.records import EventBatch, pack_rows
 from headrace.core.samples import PutId, Span
+from headrace.core.stored.records import EventBatch, pack_rows
 from headrace.ring import layout as ring
 from headrace.ring.handover import _token
 from headrace.transport.frames import MAX_PAYLOAD_BYTES, frame

@@ -10,7 +10,7 @@ import numpy as np
 import psutil
 import pytest
 
-from headrace.core.records import RankClosed
+from headrace.core.stored.records import RankClosed
 from headrace.ring.handover import find_rings, socket_address
 from headrace.transport import sockets
 from headrace.transport.blocking import Connection

@@ -12,8 +12,8 @@ import pytest
 
 import headrace
 from headrace.client.exits import EXITS_FILE
-from headrace.core.config import Config
-from headrace.core.run import Run
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.transport.owners import can_tell
 from headrace.transport.presence import Seat, count_trainers
 from tests.hostile.target import TRAINERS, live_target

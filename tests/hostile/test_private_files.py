@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import make_private
+from headrace.core.settings.privacy import make_private
 from headrace.launch.rundir import free_keepers
 from tests.cli.programs import simulation, training
 

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from headrace.core.messages import Ask, Stop, WantFile
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.settings import write_credentials
 from headrace.transport import sockets
 from headrace.transport.blocking import Connection

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import claim_secret, create_run
 from headrace.launch.supervisor import STRIKES
 from tests.system.rig import Rig, until

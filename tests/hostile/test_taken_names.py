@@ -13,7 +13,7 @@ import torch
 
 import headrace
 from headrace import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.role_names import RoleNames
 from tests.hostile.test_lingering import as_nobody
 from tests.producer.conftest import client, make_world, world  # noqa: F401

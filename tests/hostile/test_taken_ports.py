@@ -5,7 +5,7 @@ import socket
 import pytest
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from tests.system.rig import PATIENCE_S, until
 
 

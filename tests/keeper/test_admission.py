@@ -4,9 +4,9 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from headrace.core.config import Config
 from headrace.core.layout import Layout
-from headrace.core.records import Phase, PhaseChange
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Phase, PhaseChange
 from headrace.keeper.flow.admission import Admission
 from headrace.protocol.log.log_state import LogState
 

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from headrace.core.archive import Generation
-from headrace.core.config import MB, LedgerSettings
-from headrace.core.records import ArchiveRef, CommitPointer, FileRef
+from headrace.core.settings.config import MB, LedgerSettings
+from headrace.core.stored.archive import Generation
+from headrace.core.stored.records import ArchiveRef, CommitPointer, FileRef
 from headrace.keeper.archiver import RETRY_S, Archiver
 
 

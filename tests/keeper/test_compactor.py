@@ -8,7 +8,7 @@ import msgspec
 import psutil
 import pytest
 
-from headrace.core.records import ArchiveRef, CommitPointer, FileRef
+from headrace.core.stored.records import ArchiveRef, CommitPointer, FileRef
 from headrace.keeper import compactor
 from headrace.transport.host import RealHost
 from tests.ledger.book import Book
@@ -60,8 +60,8 @@ def test_a_compactor_that_is_not_yet_listening_does_not_outlive_its_keeper(tmp_p
 
 KEEPER = """
 import sys
-from headrace.core.records import CommitPointer
-from headrace.core.run import Run
+from headrace.core.stored.records import CommitPointer
+from headrace.core.settings.run import Run
 from headrace.keeper.compactor import CompactorProcess
 from headrace.transport.host import RealHost
 

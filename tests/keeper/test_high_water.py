@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.keeper.service import HighWaterWriter
 from headrace.launch.rundir import create_run
 from headrace.storage.identity import high_water, is_superseded, marks_in_sight

@@ -5,8 +5,9 @@ from collections import Counter
 import msgspec
 
 from headrace.core.columns import checksum
-from headrace.core.config import Config, RunSettings, SimulationSettings
-from headrace.core.records import (
+from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, RunSettings, SimulationSettings
+from headrace.core.stored.records import (
     Commit,
     CommitPointer,
     Contribution,
@@ -26,7 +27,6 @@ from headrace.core.records import (
     pack_rows,
     pack_spans,
 )
-from headrace.core.samples import PutId, Span
 from headrace.ledger.ledger import Ledger
 
 SEED = 3

@@ -16,8 +16,10 @@ from msgspec.structs import replace
 
 import headrace
 from headrace import HeadraceError, Ledger
-from headrace.core.config import MB, Config, LedgerSettings
-from headrace.core.records import (
+from headrace.core.samples import PutId
+from headrace.core.settings.config import MB, Config, LedgerSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import (
     SEGMENT_START_BYTES,
     Commit,
     CommitPointer,
@@ -36,8 +38,6 @@ from headrace.core.records import (
     Superseded,
     pack_rows,
 )
-from headrace.core.run import Run
-from headrace.core.samples import PutId
 from headrace.launch.rundir import create_run
 from headrace.ledger import claims, compaction, decoding, facts, fold
 from headrace.ledger.compaction import compact, compact_for_keeper

@@ -2,7 +2,8 @@
 
 import pytest
 
-from headrace.core.records import (
+from headrace.core.samples import PutId
+from headrace.core.stored.records import (
     Contribution,
     Dropped,
     EventBatch,
@@ -16,7 +17,6 @@ from headrace.core.records import (
     TrainerEvent,
     pack_rows,
 )
-from headrace.core.samples import PutId
 from tests.ledger.book import FEEDER, PUT, STAGER, TRAINER, Book, span, state_of
 
 RESIZED = PutId(0, 7, 5, "tiles", 11)

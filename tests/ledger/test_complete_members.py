@@ -2,9 +2,18 @@
 
 import pytest
 
-from headrace.core.config import Config, SimulationSettings
-from headrace.core.records import Ended, Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Started
-from headrace.core.run import Run
+from headrace.core.settings.config import Config, SimulationSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import (
+    Ended,
+    Joined,
+    Lost,
+    Phase,
+    RankClosed,
+    RankOpened,
+    SignedOff,
+    Started,
+)
 from headrace.launch.members import FINISHED_FILE, MemberQueue
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.rundir import create_run, free_keepers

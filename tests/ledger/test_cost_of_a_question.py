@@ -9,9 +9,9 @@ from rich.console import Console
 
 from headrace import Ledger
 from headrace.cli import report
-from headrace.core.archive import ArchivePart
-from headrace.core.config import Config, LedgerSettings
-from headrace.core.records import Dropped, FileRef, Offered, Reason, Segment
+from headrace.core.settings.config import Config, LedgerSettings
+from headrace.core.stored.archive import ArchivePart
+from headrace.core.stored.records import Dropped, FileRef, Offered, Reason, Segment
 from headrace.ledger import facts, step_index
 from tests.ledger.answers import answers
 from tests.ledger.book import FEEDER, PUT, Book, span

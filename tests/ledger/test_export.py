@@ -13,7 +13,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from headrace import HeadraceError, Ledger
-from headrace.core.records import (
+from headrace.core.samples import MAX_COUNT, PutId
+from headrace.core.settings.run import Run, create_secret
+from headrace.core.stored.records import (
     Doubted,
     Dropped,
     Evaluated,
@@ -28,8 +30,6 @@ from headrace.core.records import (
     Relayed,
     Unrecorded,
 )
-from headrace.core.run import Run, create_secret
-from headrace.core.samples import MAX_COUNT, PutId
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import facts
 from headrace.ledger.export import exporter, tables

@@ -2,7 +2,8 @@ import pytest
 from rich.console import Console
 
 from headrace.cli import report
-from headrace.core.records import (
+from headrace.core.samples import Permutation, PutId
+from headrace.core.stored.records import (
     Doubted,
     Dropped,
     Held,
@@ -17,7 +18,6 @@ from headrace.core.records import (
     Superseded,
     Unrecorded,
 )
-from headrace.core.samples import Permutation, PutId
 from tests.ledger.book import FEEDER, NEIGHBOUR, PUT, SEED, STAGER, Book, span, state_of
 
 LATER = PutId(0, 7, 6, "tiles", 4)

@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.config import Config, RunSettings, TrainingSettings
-from headrace.core.records import Dropped, Evaluated, HeldOut, Lost, Reason, Segment
 from headrace.core.samples import Holdout
+from headrace.core.settings.config import Config, RunSettings, TrainingSettings
+from headrace.core.stored.records import Dropped, Evaluated, HeldOut, Lost, Reason, Segment
 from headrace.ledger.ledger import Ledger
 from headrace.protocol.log.log_state import LogState
 from tests.ledger.book import NEIGHBOUR, PUT, SEED, STAGER, Book, span

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from headrace.core.messages import Answer
-from headrace.core.records import Lost
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Lost
 from headrace.launch.rundir import create_run
 from headrace.ledger import live_losses
 from headrace.transport.keepers import Replies

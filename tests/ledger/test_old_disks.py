@@ -13,8 +13,8 @@ import headrace
 from headrace.client import client
 from headrace.client.close_detector import last_close
 from headrace.core.errors import INCOMPLETE
-from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import Run, locked, settle
+from headrace.core.settings.run import Run, locked, settle
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.keeper import service
 from headrace.launch.move import move_keepers, note_begun
 from headrace.launch.rundir import create_run, free_keepers

@@ -20,11 +20,12 @@ from headrace import HeadraceError, Ledger
 from headrace.cli.main import app
 from headrace.client import client
 from headrace.core.columns import checksum
-from headrace.core.config import Config
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import (
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run, create_secret, locked
+from headrace.core.stored.records import (
     EventBatch,
     FileRef,
     Phase,
@@ -34,7 +35,6 @@ from headrace.core.records import (
     pack_rows,
     unpack_rows,
 )
-from headrace.core.run import Run, create_secret, locked
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import source
 from headrace.ledger.source import decode_segment

@@ -1,6 +1,6 @@
 """Receipts that were too large for etcd, and were filed ahead of their version."""
 
-from headrace.core.records import Receipts, pack_spans
+from headrace.core.stored.records import Receipts, pack_spans
 from tests.ledger.book import Book, span
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from headrace.core.config import LedgerSettings
-from headrace.core.records import Decision, Phase, Scored, Version
+from headrace.core.settings.config import LedgerSettings
+from headrace.core.stored.records import Decision, Phase, Scored, Version
 from headrace.protocol.log.log_state import LogState
 from tests.ledger.book import PUT, STAGER, Book, span, state_of
 from tests.ledger.test_archive import compacted

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from headrace.core.records import Dropped, Offered, Reason, Unrecorded
+from headrace.core.stored.records import Dropped, Offered, Reason, Unrecorded
 from tests.ledger.book import FEEDER, PUT, Book, span
 
 

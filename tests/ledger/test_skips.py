@@ -1,6 +1,6 @@
 import pytest
 
-from headrace.core.records import RankClosed, RankOpened, Relayed
+from headrace.core.stored.records import RankClosed, RankOpened, Relayed
 from tests.ledger.book import FEEDER, Book
 
 

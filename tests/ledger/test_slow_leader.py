@@ -7,8 +7,8 @@ import pytest
 from headrace import HeadraceError
 from headrace.client import client, retrain
 from headrace.core.messages import Answer
-from headrace.core.records import Phase
-from headrace.core.run import create_secret
+from headrace.core.settings.run import create_secret
+from headrace.core.stored.records import Phase
 from headrace.transport.keepers import Replies
 from tests.ledger.book import Book
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 import headrace
 from headrace.core.messages import Answer, Standing
-from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.follower import service
 from headrace.launch.rundir import create_run
 from headrace.ledger import source

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from headrace.core.records import (
+from headrace.core.stored.records import (
     Ended,
     Followed,
     Joined,

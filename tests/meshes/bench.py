@@ -7,10 +7,10 @@ from random import Random
 import numpy as np
 
 from headrace.core.columns import LENGTH, POSITION, Columns, parse_schema
-from headrace.core.config import Config
-from headrace.core.event_buffer import EventBuffer
-from headrace.core.records import Dropped, unpack_rows
 from headrace.core.samples import Permutation
+from headrace.core.settings.config import Config
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Dropped, unpack_rows
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch

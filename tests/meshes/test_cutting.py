@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from headrace import Ragged
-from headrace.core.records import Offered
+from headrace.core.stored.records import Offered
 from headrace.feeder import cutter, slabs
 from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, exact, expected

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.records import Held
+from headrace.core.stored.records import Held
 from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, expected
 

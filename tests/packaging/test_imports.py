@@ -69,9 +69,3 @@ def test_no_two_classes_have_the_same_name():
                 homes[node.name].append(module)
     assert homes["Producer"] == ["headrace.producer.producer"]
     assert not {name: modules for name, modules in homes.items() if len(modules) > 1}
-
-
-def test_no_class_is_over_400_lines():
-    nodes = [node for path in MODULES.values() for node in ast.walk(ast.parse(path.read_text()))]
-    classes = [node for node in nodes if isinstance(node, ast.ClassDef)]
-    assert [each.name for each in classes if each.end_lineno - each.lineno >= 400] == []

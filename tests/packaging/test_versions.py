@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from msgspec import inspect
 
-from headrace.core.archive import Manifest
 from headrace.core.messages import all_messages
-from headrace.core.records import CommitPointer, DecidedVersion, Row, Segment
-from headrace.core.run import FixedSettings
+from headrace.core.settings.run import FixedSettings
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.records import CommitPointer, DecidedVersion, Row, Segment
 from headrace.ledger.fold import Events, Summary
 from headrace.ledger.step_index import StepIndex
 from headrace.protocol.log.log_state import FinalAttendance, LogState
@@ -68,7 +68,9 @@ def test_the_messages_are_those_of_the_protocols_number():
 
 
 def test_the_stored_records_are_those_of_the_formats_number():
-    assert RECORDS.get(FORMAT) == digest(STORED), "raise FORMAT in core/migrations.py, and add its line"
+    assert RECORDS.get(FORMAT) == digest(STORED), (
+        "raise FORMAT in core/stored/migrations.py, and add its line"
+    )
 
 
 @pytest.mark.parametrize(

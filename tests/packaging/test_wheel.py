@@ -103,7 +103,7 @@ def test_the_demo_needs_only_its_own_extra_and_no_headers_of_zlib(tmp_path):
     shutil.copytree(ROOT, source, ignore=NOT_SOURCE)
     (tmp_path / "zlib.h").write_text("#error there is no zlib.h here\n")
     packages = install(source, home, "demo", CPPFLAGS=f"-I{tmp_path}")
-    built = {path.name.partition(".")[0] for path in packages.glob("headrace/core/*.so")}
+    built = {path.name.partition(".")[0] for path in packages.glob("headrace/core/native/*.so")}
     assert "_decoder" not in built and {"_runs", "_gate"} <= built
     assert not {"pytest", "scipy", "lightning", "adios2"} & {path.name for path in packages.iterdir()}
     (home / "bin/etcd").symlink_to(find_etcd())

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import parse_attributes, parse_schema
-from headrace.core.records import Dropped, Offered, RankClosed
+from headrace.core.stored.records import Dropped, Offered, RankClosed
 from tests.bridge.rig import LOOPBACK
 from tests.plugin.rig import PLUGIN, build
 from tests.plugin.twins import CASES

@@ -16,10 +16,10 @@ from headrace.core.columns import LENGTH, Columns, parse_schema
 from headrace.core.host import Receiver
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Ask, FeederAssignment, FeederJoin, Hello, Taken
-from headrace.core.records import Doubted, Dropped, Held, Phase, unpack_rows
-from headrace.core.relay import Children
-from headrace.core.run import Run, create_secret
 from headrace.core.samples import Permutation
+from headrace.core.settings.run import Run, create_secret
+from headrace.core.stored.records import Doubted, Dropped, Held, Phase, unpack_rows
+from headrace.core.transfer.relay import Children
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
 from headrace.ring.endings import forget_spares
@@ -30,9 +30,9 @@ from tests.clients.native import NativeProducer
 each_client = pytest.mark.parametrize("client", ["python", "c"])
 
 FEEDER = (
-    "import sys; from headrace.core.run import Run; from headrace.feeder.service import run_feeder as f; "
+    "import sys; from headrace.core.settings.run import Run; from headrace.feeder.service import run_feeder; "
+    "run_feeder(Run.open(sys.argv[1]), 'node', '127.0.0.1')"
 )
-FEEDER += "f(Run.open(sys.argv[1]), 'node', '127.0.0.1')"
 
 
 class Keeper(Receiver):

@@ -25,7 +25,7 @@ from pathlib import Path
 import pytest
 from headrace import HeadraceError, Producer
 from headrace.feeder.service import run_feeder
-from headrace.core.run import Run, create_secret
+from headrace.core.settings.run import Run, create_secret
 
 assert platform.machine() == "aarch64"
 directory = Path(sys.argv[1])
@@ -83,8 +83,8 @@ def instructions(library: Path, function: str) -> set[str]:
 
 
 def test_both_libraries_release_and_acquire_and_pass_the_conformance_tests(python, tmp_path):
-    build_extension(tmp_path / "src/headrace/core/_runs.c")
-    atomics = build_extension(tmp_path / "src/headrace/core/_atomics.c")
+    build_extension(tmp_path / "src/headrace/core/native/_runs.c")
+    atomics = build_extension(tmp_path / "src/headrace/core/native/_atomics.c")
     library = build_c_library(tmp_path / "build", tmp_path / "prefix")
     # STLR is a store with release order, and LDAR a load with acquire order.
     assert "stlr" in instructions(atomics, "store_word") & instructions(library, "hr_publish_put")

@@ -12,7 +12,7 @@ import pytest
 
 from headrace import HeadraceError
 from headrace.core.handlers import tolerating
-from headrace.core.records import Offered, RankClosed
+from headrace.core.stored.records import Offered, RankClosed
 from headrace.ring import handover
 from headrace.ring.writer import RingWriter
 from tests.producer.test_ring import drained

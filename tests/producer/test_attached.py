@@ -5,7 +5,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from headrace.core.records import Phase, RankClosed, SignedOff
+from headrace.core.stored.records import Phase, RankClosed, SignedOff
 from headrace.feeder.outlets import TICK_S
 from headrace.launch.attachment import Attachment
 from tests.producer.rig import World, each_client

@@ -5,7 +5,7 @@ import pytest
 
 from headrace import Ragged
 from headrace.core.columns import parse_schema
-from headrace.core.records import Offered, RankClosed, Unrecorded
+from headrace.core.stored.records import Offered, RankClosed, Unrecorded
 from headrace.feeder import cutter
 from tests.meshes import reference
 from tests.producer.rig import each_client

@@ -7,7 +7,7 @@ import pytest
 
 from headrace import HeadraceError, Ragged
 from headrace.core.columns import parse_schema
-from headrace.core.records import Offered, Phase, RankClosed, RankOpened, SignedOff
+from headrace.core.stored.records import Offered, Phase, RankClosed, RankOpened, SignedOff
 from tests.producer.rig import each_client
 
 pytestmark = each_client

@@ -6,7 +6,7 @@ from itertools import count
 import numpy as np
 import pytest
 
-from headrace.core.records import Offered, RankClosed, Unrecorded
+from headrace.core.stored.records import Offered, RankClosed, Unrecorded
 from headrace.producer.budget import Stopwatch
 from headrace.producer.turns import MOST_PUTS
 from headrace.ring.declaration import declare

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Ended, Offered, RankClosed
+from headrace.core.stored.records import Ended, Offered, RankClosed
 from headrace.ring.endings import endings_of_node, forget_endings, leave_ending, spares_of_node
 from tests.producer.rig import FEEDER, each_client
 

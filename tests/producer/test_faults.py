@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.records import (
+from headrace.core.stored.records import (
     Dropped,
     Offered,
     Phase,

@@ -7,7 +7,7 @@ import select
 import numpy as np
 import pytest
 
-from headrace.core.records import Offered, RankClosed, Unrecorded
+from headrace.core.stored.records import Offered, RankClosed, Unrecorded
 from headrace.ring.handover import HELD, list_signs
 from headrace.ring.holder import find_held_rings
 from tests.producer.rig import each_client

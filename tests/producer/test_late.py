@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from headrace import Ragged
-from headrace.core.config import Config
+from headrace.core.settings.config import Config
 from headrace.producer.budget import Stopwatch, TimeBudget
 from headrace.producer.rank import Rank
 from headrace.ring import layout as ring

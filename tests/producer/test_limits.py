@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError, Ragged
-from headrace.core.records import Offered, RankClosed, RankOpened, Unrecorded
+from headrace.core.stored.records import Offered, RankClosed, RankOpened, Unrecorded
 from headrace.ring import layout as ring
 from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client

@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from headrace import Ragged
-from headrace.core.config import Config
-from headrace.core.records import Offered
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Offered
 from headrace.producer.budget import Stopwatch
 from headrace.producer.gather import Fields, array_in_time
 from headrace.producer.rank import Rank

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.config import MB
-from headrace.core.records import RankClosed, RankOpened
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import RankClosed, RankOpened
 from headrace.feeder import feeder
 from tests.producer.rig import each_client
 

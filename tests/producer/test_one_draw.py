@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.records import Dropped, Offered
+from headrace.core.stored.records import Dropped, Offered
 from headrace.producer.budget import Stopwatch
 from tests.clients.build import ROOT, need, run
 from tests.producer.rig import World, each_client

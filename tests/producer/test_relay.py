@@ -5,7 +5,7 @@ import resource
 import numpy as np
 import pytest
 
-from headrace.core.records import Phase, SignedOff
+from headrace.core.stored.records import Phase, SignedOff
 
 FEEDERS = 300
 

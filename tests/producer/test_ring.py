@@ -8,10 +8,10 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.config import Config
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Dropped, Held, Offered, RankClosed, Reason, Unrecorded, unpack_rows
+from headrace.core.settings.config import Config
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Dropped, Held, Offered, RankClosed, Reason, Unrecorded, unpack_rows
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import block_samples

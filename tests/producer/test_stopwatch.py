@@ -18,7 +18,7 @@ import numpy as np
 import pytest
 
 from headrace import Ledger
-from headrace.core.records import Offered, RankClosed, RankOpened, Stalled
+from headrace.core.stored.records import Offered, RankClosed, RankOpened, Stalled
 from headrace.producer.budget import GRACE_S, Stopwatch
 from headrace.ring import layout as ring
 from headrace.ring.overruns import read_overruns
@@ -241,7 +241,7 @@ def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world
 # The kernel stops it at an event on a descriptor, so always inside the call, and inside C too.
 STOPPING = """
 import ctypes, fcntl, os, signal, socket, sys, numpy as np
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ring.handover import list_signs, socket_address
 run, libc, IN_OPEN, IN_ONESHOT = Run.open(sys.argv[1]), ctypes.CDLL(None), 0x20, 1 << 31
 

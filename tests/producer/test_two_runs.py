@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.run import Run, check_settled
+from headrace.core.settings.run import Run, check_settled
 from tests.producer.rig import World
 
 

@@ -4,7 +4,15 @@ import mmap
 
 import numpy as np
 
-from headrace.core.records import Offered, Phase, RankClosed, SignedOff, Started, Superseded, Unrecorded
+from headrace.core.stored.records import (
+    Offered,
+    Phase,
+    RankClosed,
+    SignedOff,
+    Started,
+    Superseded,
+    Unrecorded,
+)
 from headrace.ring import notes
 from headrace.ring.notes import all_notes
 from tests.producer.rig import each_client

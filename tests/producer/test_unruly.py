@@ -11,9 +11,9 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.config import Config
-from headrace.core.records import Offered, RankClosed, Unrecorded
 from headrace.core.samples import Permutation
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Offered, RankClosed, Unrecorded
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
 from headrace.ring import layout as ring

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.config import MB, Config, SimulationSettings
+from headrace.core.settings.config import MB, Config, SimulationSettings
 from headrace.feeder import warmer
 
 

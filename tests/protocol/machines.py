@@ -5,8 +5,8 @@ from itertools import count
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import BatchRef, Load, Message, Part, Slot, Status, Update
 from headrace.core.messages.rows import RowSummary
-from headrace.core.records import Decision
 from headrace.core.samples import PutId, Span
+from headrace.core.stored.records import Decision
 from headrace.protocol.effects import Propose
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine

@@ -7,11 +7,11 @@ from typing import Any
 
 import msgspec
 
-from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages import Announcement, Status
 from headrace.core.messages.status import Ballot
-from headrace.core.records import Contribution, Decision, PartialSum
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Contribution, Decision, PartialSum
 from headrace.protocol.effects import Propose, Then
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.coordinator import Coordinator, OrphanReported, OrphanSettled, Review

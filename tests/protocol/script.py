@@ -15,10 +15,17 @@ from unittest.mock import patch
 
 import msgspec
 
-from headrace.core.config import MB, Config, DropSettings, RunSettings, StagingSettings, TrainingSettings
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, Assignment, Begin, Keep, Message, Stop, WantBatch
-from headrace.core.records import CommitPointer, Phase
+from headrace.core.settings.config import (
+    MB,
+    Config,
+    DropSettings,
+    RunSettings,
+    StagingSettings,
+    TrainingSettings,
+)
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.protocol.log.swap import POINTER_KEY
 from headrace.protocol.replica.held import Integrity
 from headrace.storage.etcd.checked_store import unseal

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import (
+from headrace.core.monitoring.measures import (
     LARGEST_METRIC,
     MOST_METRICS,
     MOST_POOLED_METRICS,
@@ -12,7 +12,7 @@ from headrace.core.measures import (
     keep_latest,
     pool,
 )
-from headrace.core.records import Contribution, Decision, EventBatch, Joined, PartialSum
+from headrace.core.stored.records import Contribution, Decision, EventBatch, Joined, PartialSum
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.annotation import annotate
 from tests.protocol.rig import status

@@ -4,7 +4,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from headrace.core.config import MB, Config
 from headrace.core.host import Receiver
 from headrace.core.messages import (
     Block,
@@ -17,7 +16,8 @@ from headrace.core.messages import (
     WantSnapshot,
     WantUpdates,
 )
-from headrace.core.records import CommitPointer, Decision, Phase, TrainOn
+from headrace.core.settings.config import MB, Config
+from headrace.core.stored.records import CommitPointer, Decision, Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.protocol.recovery.catch_up import Donors
 from headrace.protocol.run.drain import OUT_OF_REACH_S, Drain

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Block, Expelled, StagerJoin, Update
-from headrace.core.records import Phase, TrainOn
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.stager.stager import Stager
 from tests.protocol.script import KEEPERS, Run, story
 

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.chunks import Share
 from headrace.core.messages import Snapshot
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.chunks import Share
 from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
     Collected,

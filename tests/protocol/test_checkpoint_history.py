@@ -7,10 +7,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.checkpoints import best_first
-from headrace.core.config import MB, TrainingSettings
 from headrace.core.messages import DiskRoom, DiskSpace
-from headrace.core.records import (
+from headrace.core.settings.config import MB, TrainingSettings
+from headrace.core.stored.checkpoints import best_first
+from headrace.core.stored.records import (
     Commit,
     CommitPointer,
     Decision,

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.messages import BatchRef, Begin, Gradient, Save, Saved
-from headrace.core.run import Run as Directory
+from headrace.core.settings.run import Run as Directory
 from headrace.launch.rundir import create_run
 from headrace.ledger.source import Source
 from headrace.protocol.replica.first_weights import WRONG_MODEL

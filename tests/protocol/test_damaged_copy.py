@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import torch
 
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.state.replica import TorchReplica
 

@@ -7,7 +7,7 @@ each swap, these stories require that no commit builds on it.
 import pytest
 
 from headrace.core.messages import GoBack, Load, Update
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.recovery.commits import PEERS_CHECK_S
 from headrace.protocol.replica.speed import Speed
 from tests.protocol.script import Run, story

@@ -5,7 +5,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from headrace.core.messages import Heartbeat, LeaderReach
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from headrace.protocol.log.election import (
     SILENCE_S,
     Election,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from headrace.core.messages import FeederAssignment
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import Phase
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import FeederReports
-from headrace.core.records import Joined, Phase
+from headrace.core.stored.records import Joined, Phase
 from headrace.protocol.log.commit_log import CommitLog
 from tests.protocol.script import KEEPERS, story
 

@@ -3,7 +3,7 @@
 Seed 17063 found it signing off before it took the waiting ring, whose samples were then in no open range.
 """
 
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

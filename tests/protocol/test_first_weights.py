@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Attach, Begin
 from headrace.core.messages.assignment import RunWeights
-from headrace.core.records import FirstWeights
+from headrace.core.stored.records import FirstWeights
 from headrace.protocol.replica.first_weights import OTHER_WEIGHTS, WRONG_MODEL, fits
 from tests.protocol.script import KEEPERS, story
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from headrace.core.columns import checksum
 from headrace.core.messages import Save, Saved, Standing
-from headrace.core.records import FileRef
-from headrace.core.weight_tree import WeightsFile
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.weight_tree import WeightsFile
 from tests.protocol.script import story
 from tests.simulator.network import Network
 from tests.simulator.test_followers import Root, Watcher

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from headrace.core.records import RankClosed, Started, Unrecorded
+from headrace.core.stored.records import RankClosed, Started, Unrecorded
 from tests.producer.test_ring import MB, Drain, make_rank
 
 TEN = {"x": np.ones(10)}

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.config import Config, RunSettings
 from headrace.core.layout import Layout, Member, ModelSpec
-from headrace.core.records import CommitPointer
+from headrace.core.settings.config import Config, RunSettings
+from headrace.core.stored.records import CommitPointer
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.run.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
 from headrace.protocol.run.vigilance import Vigilance

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Answer
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.run.membership import SetModel
 from tests.protocol.script import Run, story
 

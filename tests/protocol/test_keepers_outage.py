@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from headrace.core.messages import Assignment, Redirect
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 NODES = [f"node-{n}" for n in range(3)]

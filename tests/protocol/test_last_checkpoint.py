@@ -4,7 +4,7 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.messages import Attach, FileChunk, WantChunk
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

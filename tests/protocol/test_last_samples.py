@@ -13,7 +13,7 @@ from headrace.core.messages import (
     Verdict,
     WantBatch,
 )
-from headrace.core.records import Phase, TrainOn
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.stager.samples.serving import DRAIN_VERSIONS
 from tests.protocol.rig import status

@@ -18,7 +18,7 @@ from headrace.core.messages import (
     WantSnapshot,
 )
 from headrace.core.messages.status import Leaver
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.recovery.leavers import Leavers
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine

@@ -1,5 +1,5 @@
 from headrace.core.layout import Layout, Member
-from headrace.core.records import Contribution, Decision, EventBatch, Joined, Lost, PartialSum, Version
+from headrace.core.stored.records import Contribution, Decision, EventBatch, Joined, Lost, PartialSum, Version
 from headrace.protocol.log.log_state import FIGURES_KEY, FinalAttendance, LogState
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Assignment
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.effects import Sum
 from headrace.protocol.round.allreduce import AllReduce, Assigned
 from headrace.protocol.round.partial_sums import DraftOpened, DraftWritten, PartialSums

@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import Block, Stored, Taken
-from headrace.core.records import EventBatch, Joined, Lost
+from headrace.core.stored.records import EventBatch, Joined, Lost
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.log_state import FORGET_AFTER_SEGMENTS, LogState
 from headrace.ring.reader import RingReader

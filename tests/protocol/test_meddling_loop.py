@@ -2,9 +2,9 @@
 
 import pytest
 
-from headrace.core.chunks import WHOLE
 from headrace.core.messages import Dismiss, Gradient, Reached, Save, Saved, Update, Withdrawn
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
+from headrace.core.transfer.chunks import WHOLE
 from headrace.protocol.effects import Stream
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev

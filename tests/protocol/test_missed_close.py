@@ -6,7 +6,7 @@ Seed 2407 found that it then ended without a word to its trainers, who waited fo
 import pytest
 
 from headrace.core.messages import Assignment, Attach, Begin, Dismiss, Gradient, StagerJoin
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.replica.session import NO_VERDICT
 from tests.protocol.script import story
 

@@ -6,10 +6,17 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.layout import Layout
-from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Attach, Snapshot
 from headrace.core.messages.assignment import RunWeights
-from headrace.core.records import CommitPointer, Decision, FileRef, FirstWeights, Retraining, RetrainRequest
+from headrace.core.settings.memory_budget import Budget
+from headrace.core.stored.records import (
+    CommitPointer,
+    Decision,
+    FileRef,
+    FirstWeights,
+    Retraining,
+    RetrainRequest,
+)
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.recovery.offers import Offers
 from headrace.protocol.replica.first_weights import OLD_NEWS_S, OTHER_WEIGHTS, Choice, Newcomer

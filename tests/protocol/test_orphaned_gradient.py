@@ -7,7 +7,7 @@ import pytest
 
 from headrace.core.messages import Attach, Begin, Gradient, Verdict
 from headrace.core.messages.assignment import FORGOTTEN
-from headrace.core.records import Joined
+from headrace.core.stored.records import Joined
 from headrace.keeper import archiver
 from headrace.protocol.log import log_state
 from headrace.protocol.log.log_state import LogState

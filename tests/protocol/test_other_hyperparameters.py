@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from headrace.core.messages import Gradient, Reached, Update
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.first_weights import WRONG_MODEL
 from tests.protocol.machines import MODEL, Trainer

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from headrace.core.messages import Heartbeat, Hello
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.log import election
 from tests.protocol.script import KEEPERS, story
 

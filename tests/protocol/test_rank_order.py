@@ -2,7 +2,7 @@
 
 from random import Random
 
-from headrace.core.records import EventBatch, Joined, Sighting
+from headrace.core.stored.records import EventBatch, Joined, Sighting
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.log.starts import MOST_NUMBERS
 from headrace.protocol.run.rank_order import RankOrder

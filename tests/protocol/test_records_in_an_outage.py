@@ -4,9 +4,9 @@ import tracemalloc
 
 from msgspec import msgpack
 
-from headrace.core import event_buffer
-from headrace.core.config import TrainingSettings
-from headrace.core.records import CommitPointer, EventBatch, Superseded
+from headrace.core.settings.config import TrainingSettings
+from headrace.core.stored import event_buffer
+from headrace.core.stored.records import CommitPointer, EventBatch, Superseded
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import BatchesArrived, FileSegment, TermBegan
 from headrace.protocol.log.log_state import Account

@@ -7,7 +7,7 @@ from statistics import fmean
 import pytest
 
 from headrace.core.messages import Answer, Assignment, PastBlock
-from headrace.core.records import Phase, TrainOn
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.saved import DAMAGES

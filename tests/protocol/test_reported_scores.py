@@ -5,12 +5,12 @@ import math
 import pytest
 from msgspec import msgpack
 
-from headrace.core.checkpoints import best_first, choose
-from headrace.core.config import TrainingSettings
 from headrace.core.host import Receiver
-from headrace.core.measures import bounded
 from headrace.core.messages import Answer, ReportScores, WantDonor
-from headrace.core.records import CommitPointer, Decision, Evaluated, MeanScore, Version
+from headrace.core.monitoring.measures import bounded
+from headrace.core.settings.config import TrainingSettings
+from headrace.core.stored.checkpoints import best_first, choose
+from headrace.core.stored.records import CommitPointer, Decision, Evaluated, MeanScore, Version
 from headrace.protocol.log.checkpoint_history import HOLD_S, MOST_KEPT, CheckpointHistory
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append

@@ -2,9 +2,9 @@
 
 import pytest
 
-from headrace.core.config import Config
-from headrace.core.metrics import MetricsHistory
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.watch.overview import compose
 from tests.protocol.script import KEEPERS, story
 

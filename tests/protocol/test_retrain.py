@@ -21,9 +21,9 @@ from headrace.core.messages import (
     Saved,
     Snapshot,
 )
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import RetrainRequest, TrainOn
-from headrace.core.retraining import AWAITS_RETRAIN_S, CALLED_OFF, awaits_retrain
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.retraining import AWAITS_RETRAIN_S, CALLED_OFF, awaits_retrain
+from headrace.core.stored.records import RetrainRequest, TrainOn
 from headrace.protocol.replica.first_weights import REPLACED
 from headrace.stager.samples.undone import uses_in
 from tests.protocol.script import KEEPERS, story

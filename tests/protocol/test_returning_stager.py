@@ -4,7 +4,7 @@ It must have that round's mean before the next version is decided, or else wait 
 """
 
 from headrace.core.messages import Assignment, Plan, Slice, Update, WantSlices
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.round.allreduce import AllReduce, Assigned, LinkRestored, Received
 from headrace.protocol.round.attempt import MEAN, Send
 from tests.protocol.machines import MODEL, grid

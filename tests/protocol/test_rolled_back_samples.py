@@ -6,7 +6,7 @@ The ledger calls those `rolled_back`, so they must never be replayed. Seed 12 fo
 from unittest.mock import patch
 
 from headrace.core.messages import GroupReport
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from tests.protocol.script import story
 
 

@@ -4,8 +4,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from headrace.core.checkpoints import best_first
 from headrace.core.messages import Answer, WantSnapshot
+from headrace.core.stored.checkpoints import best_first
 from headrace.keeper.room import PATIENCE_S
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_checkpoint_history import files_of, is_on_every_disk

@@ -3,7 +3,7 @@
 import math
 
 from headrace.core.messages import Begin, StartBy, Verdict
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

@@ -6,9 +6,7 @@ from typing import Any
 
 import pytest
 
-from headrace.core.chunks import WHOLE
 from headrace.core.layout import ModelSpec
-from headrace.core.memory_budget import Budget
 from headrace.core.messages import (
     Assignment,
     Attach,
@@ -27,8 +25,10 @@ from headrace.core.messages import (
     WantSnapshot,
     Written,
 )
-from headrace.core.records import Decision, FileRef, Phase
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.memory_budget import Budget
+from headrace.core.stored.records import Decision, FileRef, Phase
+from headrace.core.transfer.chunks import WHOLE
 from headrace.protocol.recovery import catch_up, donor
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.session import TrainerSession

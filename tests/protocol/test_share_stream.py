@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from headrace.core.chunks import WHOLE, Share, ShareWriter, chunk_at, chunk_bytes
 from headrace.core.messages import (
     Assignment,
     Attach,
@@ -19,6 +18,7 @@ from headrace.core.messages import (
     WantSnapshot,
 )
 from headrace.core.messages.assignment import VoteTerms
+from headrace.core.transfer.chunks import WHOLE, Share, ShareWriter, chunk_at, chunk_bytes
 from headrace.protocol.recovery import donor, share_stream
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts, SaveWanted, ShareSaved, Ticked

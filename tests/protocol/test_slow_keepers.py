@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from headrace.core.messages import Heartbeat, LeaderReach
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.election import KeeperTicked, LeadStore, StepDown
 from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers, PeersTicked

@@ -1,7 +1,7 @@
 """A run is stopped at once, and its last checkpoint is slow to be stored (I16)."""
 
 from headrace.core.messages import Stored
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Message, Present, Save, Saved
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.recovery import commits
 from tests.protocol.script import story
 from tests.simulator.training import TrainingLoop

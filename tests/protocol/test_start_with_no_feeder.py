@@ -3,7 +3,7 @@
 Seed 2050021, seed 2050264 and seed 2050429 found such puts in no open range, after a resume.
 """
 
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import story
 from tests.simulator.checks import Checks
 

@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import Phase
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.stored.records import Phase
 from headrace.ledger.members import rank_states
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.world import Process

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Assignment, Plan
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.round.allreduce import AllReduce, Assigned
 from tests.protocol.machines import grid
 from tests.protocol.rig import filled

@@ -1,7 +1,7 @@
 """The verdict on a whole run goes by how its trainers spent the time in which the stream was open."""
 
 from headrace.core.messages import Answer
-from headrace.core.records import Phase, TrainOn
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.keeper.metrics import MetricsCollector
 from tests.protocol.script import story
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from headrace.core.config import Config
 from headrace.core.messages import GroupReport
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import Phase, TrainOn
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.overview import compose
 from tests.protocol.script import KEEPERS, story

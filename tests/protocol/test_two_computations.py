@@ -6,7 +6,7 @@ The simulator fails any story in which a wrong step goes on record.
 import pytest
 
 from headrace.core.messages import Answer, Assignment, LeaveAnswer, Repeat, Slice
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.recovery.restores import EVENLY_SPLIT, MOST_SPLITS
 from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import KEEPERS, Run, story

@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Load
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from tests.protocol.script import Run, story
 
 

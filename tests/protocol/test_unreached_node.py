@@ -8,8 +8,8 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
-from headrace.core.records import Phase
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.stored.records import Phase
 from headrace.ledger.fates import ANY_RANK
 from tests.simulator.checks import Checks
 from tests.simulator.scenario import draw

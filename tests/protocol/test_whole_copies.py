@@ -8,7 +8,7 @@ import pytest
 
 from headrace.core.host import Receiver
 from headrace.core.messages import FileChunk, WantFile
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.keeper.keeper import Keeper
 from tests.protocol.script import KEEPERS, story
 
@@ -99,7 +99,7 @@ def test_a_keeper_stays_for_a_slow_reader_while_it_makes_progress_within_a_bound
         link = process.dial("keeper-1:7400", Receiver())
         link.receiver.on_message = lambda link, message, payload: parts.append(len(payload))
         link.receiver.place = lambda link, message, nbytes: np.empty(nbytes, np.uint8)
-        with patch("headrace.core.files.CHUNK_BYTES", file.nbytes // 40):
+        with patch("headrace.core.transfer.files.CHUNK_BYTES", file.nbytes // 40):
             link.send(WantFile(file, for_reader=True))
             run.wait(15.0)
         link.hold(reader == "stalled")

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from headrace.core.messages import Assignment, Committed, FeederJoin, Heartbeat, StagerJoin, Unavailable
 from headrace.core.messages import testimony as said
-from headrace.core.records import MARKS, CommitPointer, EarlierRun, FileRef, TermStart
+from headrace.core.stored.records import MARKS, CommitPointer, EarlierRun, FileRef, TermStart
 from headrace.protocol.log import peers as events
 from headrace.protocol.log.election import StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers, PeersTicked, WriteNote

@@ -1,7 +1,7 @@
 """A stager has all of the decided attempt's mean, but a bit of it is not what the others have (I2)."""
 
 from headrace.core.messages import Assignment, Plan, Slice
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.effects import Deliver
 from headrace.protocol.round.allreduce import AllReduce, Assigned, Received
 from headrace.protocol.round.attempt import MEAN

@@ -6,8 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from headrace.core.records import CommitPointer, FileRef, Joined, Lost, Phase
 from headrace.core.samples import Holdout, Permutation, PutId
+from headrace.core.stored.records import CommitPointer, FileRef, Joined, Lost, Phase
 from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
 from headrace.protocol.log.log_state import LogState

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.core.archive import Archive, Generation, Manifest
-from headrace.core.config import LedgerSettings
 from headrace.core.errors import HeadraceError
-from headrace.core.records import CommitPointer, FileRef, Segment
+from headrace.core.settings.config import LedgerSettings
+from headrace.core.stored.archive import Archive, Generation, Manifest
+from headrace.core.stored.records import CommitPointer, FileRef, Segment
 from headrace.ledger.compaction import compact
 from headrace.ledger.source import decode_segment
 from tests.simulator.storage import Platter

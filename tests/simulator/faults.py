@@ -10,7 +10,7 @@ from functools import partial
 from random import Random
 
 from headrace.core import messages
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from tests.simulator import grey
 from tests.simulator.network import End
 from tests.simulator.phases import PHASES

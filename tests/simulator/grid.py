@@ -4,7 +4,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
-from headrace.core.config import Config, RunSettings, SimulationSettings, StagingSettings, TrainingSettings
+from headrace.core.settings.config import (
+    Config,
+    RunSettings,
+    SimulationSettings,
+    StagingSettings,
+    TrainingSettings,
+)
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.story import _await, _undisturbed

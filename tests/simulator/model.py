@@ -13,12 +13,12 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core import int8
-from headrace.core.chunks import WHOLE, Share, ShareWriter
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
+from headrace.core.native import int8
+from headrace.core.transfer.chunks import WHOLE, Share, ShareWriter
 from headrace.trainer.interfaces import GradientSink
 from tests.simulator.world import Broken
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from tests.simulator.model import digest_of
 from tests.simulator.training import TrainingLoop
 from tests.simulator.truth import Truth

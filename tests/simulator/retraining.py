@@ -2,7 +2,7 @@
 
 from random import Random
 
-from headrace.core.records import RetrainRequest
+from headrace.core.stored.records import RetrainRequest
 from tests.simulator.site import Post, Site
 
 

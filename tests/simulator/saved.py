@@ -7,8 +7,8 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from headrace.core.eras import SavePlace
-from headrace.core.records import Phase
+from headrace.core.stored.eras import SavePlace
+from headrace.core.stored.records import Phase
 from tests.simulator.world import Broken, Process
 
 DAMAGES = ("flip", "cut", "empty", "zeros", "delete")

@@ -13,8 +13,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from headrace.core import chunks, fetch, files, layout
-from headrace.core.config import (
+from headrace.core import layout
+from headrace.core.settings.config import (
     MB,
     Config,
     DropSettings,
@@ -23,6 +23,7 @@ from headrace.core.config import (
     StagingSettings,
     TrainingSettings,
 )
+from headrace.core.transfer import chunks, fetch, files
 from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper import leader
 from headrace.keeper.flow import admission

@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 
 from headrace.core.columns import Ragged
-from headrace.core.records import Started
 from headrace.core.samples import Permutation, PutId
+from headrace.core.stored.records import Started
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message, Stop
-from headrace.core.records import RetrainRequest, Segment
+from headrace.core.stored.records import RetrainRequest, Segment
 from headrace.feeder import uplink
 from headrace.feeder.feeder import Feeder
 from headrace.keeper.flow import admission

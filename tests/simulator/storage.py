@@ -7,7 +7,7 @@ import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.messages import DiskSpace
-from headrace.core.records import CommitPointer, FileRef
+from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.checked_store import unseal
 from headrace.storage.interfaces import Mark, Want

@@ -11,8 +11,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from headrace.core.records import Phase
 from headrace.core.samples import Holdout
+from headrace.core.stored.records import Phase
 from headrace.protocol.invariants import InvariantViolation
 from tests.simulator.busy import BusySpell
 from tests.simulator.checks import Checks

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from headrace.core.eras import Use
+from headrace.core.stored.eras import Use
 from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.heir import Heir
 from tests.simulator.scenario import CARRYING

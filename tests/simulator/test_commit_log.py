@@ -2,8 +2,8 @@
 
 import msgspec
 
-from headrace.core.config import TrainingSettings
-from headrace.core.records import CommitPointer, Decision, Version
+from headrace.core.settings.config import TrainingSettings
+from headrace.core.stored.records import CommitPointer, Decision, Version
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.commit_log_events import Confirm, Decide, RecordDigest

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.config import LedgerSettings
 from headrace.core.errors import HeadraceError
-from headrace.core.records import CommitPointer
+from headrace.core.settings.config import LedgerSettings
+from headrace.core.stored.records import CommitPointer
 from headrace.keeper import archiver
 from headrace.ledger.ledger import Ledger
 from headrace.protocol.log.commit_log_events import NameArchive

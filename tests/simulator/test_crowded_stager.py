@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
 from headrace.core.messages import Block, Message
+from headrace.core.settings.config import SimulationSettings
 from headrace.feeder.sender import Sender
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from tests.simulator.grid import grid

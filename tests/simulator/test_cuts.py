@@ -7,8 +7,8 @@ from itertools import count
 import pytest
 from msgspec import structs
 
-from headrace.core.config import StagingSettings, TrainingSettings
 from headrace.core.messages import Message, Slice, WantChunk
+from headrace.core.settings.config import StagingSettings, TrainingSettings
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End

@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from headrace.core.config import DropSettings, SimulationSettings
-from headrace.core.records import Phase
+from headrace.core.settings.config import DropSettings, SimulationSettings
+from headrace.core.stored.records import Phase
 from headrace.keeper.flow.horizon import LEAST_PATIENCE_S
 from headrace.stager.samples.arrears import LEAST_DRAIN_S
 from tests.simulator.checks import Checks

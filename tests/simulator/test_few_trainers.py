@@ -6,9 +6,9 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
 from headrace.core.messages import PARTNERS
-from headrace.core.records import Phase
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.stored.records import Phase
 from tests.simulator.checks import Checks
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site

@@ -10,8 +10,8 @@ from headrace.core.columns import checksum
 from headrace.core.host import AwakeClock, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import Answer, Hello, LentFile, Standing, WantDonor
-from headrace.core.records import FileRef
-from headrace.core.weight_tree import BEAT_S, SPARE_PLACES, Branch, WeightsFile
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.weight_tree import BEAT_S, SPARE_PLACES, Branch, WeightsFile
 from headrace.follower.member import PLACES, TreeMember
 from headrace.follower.service import MAX_LINKS
 from headrace.stager.training import followers

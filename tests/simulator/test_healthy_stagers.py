@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from headrace.core.records import Lost
+from headrace.core.stored.records import Lost
 from tests.simulator.checks import Checks
 from tests.simulator.grid import grid, rows, watch
 from tests.simulator.site import Site

@@ -2,8 +2,8 @@
 
 import pytest
 
-from headrace.core.records import Evaluated
 from headrace.core.samples import Holdout
+from headrace.core.stored.records import Evaluated
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from tests.simulator.scenario import HOLDING_OUT_FROM
 from tests.simulator.story import check_seeds, simulate

@@ -7,7 +7,7 @@ from itertools import groupby, product
 import pytest
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
+from headrace.core.settings.config import SimulationSettings
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.protocol.replica.replica_events import LoopReady
 from headrace.protocol.replica.session import TrainerSession

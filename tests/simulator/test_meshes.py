@@ -2,8 +2,8 @@
 
 import pytest
 
-from headrace.core.records import Reason
 from headrace.core.samples import Holdout
+from headrace.core.stored.records import Reason
 from headrace.feeder.windows import WholeCopy, Windows
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from tests.simulator.scenario import CUTTING_FROM

@@ -9,9 +9,9 @@ from copy import copy
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.messages import Verdict
-from headrace.core.records import Reason
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Reason
 from headrace.keeper.peers import PeerLinks
 from headrace.ledger import fates
 from headrace.producer.budget import TimeBudget

@@ -9,9 +9,9 @@ from functools import partial
 import pytest
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
 from headrace.core.messages import Stop
-from headrace.core.records import Phase, TrainOn
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.stored.records import Phase, TrainOn
 from headrace.stager.samples.serving import ReplayAllowance
 from tests.simulator import site as site_module
 from tests.simulator import story

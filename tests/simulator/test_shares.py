@@ -7,8 +7,8 @@ from unittest.mock import patch
 import pytest
 from msgspec import structs
 
-from headrace.core import chunks
 from headrace.core.messages import Collect, FileChunk, Load, Message, Save, WantChunk
+from headrace.core.transfer import chunks
 from tests.simulator.network import End
 from tests.simulator.scenario import Scenario, draw
 from tests.simulator.site import Site

@@ -11,7 +11,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Repeat, Slot, Update
-from headrace.core.records import FileRef, FirstWeights, Phase, RetrainRequest
+from headrace.core.stored.records import FileRef, FirstWeights, Phase, RetrainRequest
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica.first_weights import REPLACED
 from headrace.protocol.replica.session import NO_VERDICT

@@ -11,12 +11,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from headrace.core import int8
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
-from headrace.core.records import CommitPointer, DecidedVersion, Phase, Started, Version
+from headrace.core.native import int8
 from headrace.core.samples import PutId, Span
+from headrace.core.stored.records import CommitPointer, DecidedVersion, Phase, Started, Version
 from headrace.producer.rank import Receipt
 from headrace.protocol.log.commit_log import VERSION_PREFIX
 from headrace.protocol.log.swap import POINTER_KEY

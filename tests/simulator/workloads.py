@@ -17,8 +17,8 @@ from msgspec import structs
 
 from benchmarks.harness.workload import Workload, changed, parse_options
 from benchmarks.uneven.cases import workload_of
-from headrace.core.config import MB, SimulationSettings, StagingSettings, TrainingSettings
 from headrace.core.messages import Part
+from headrace.core.settings.config import MB, SimulationSettings, StagingSettings, TrainingSettings
 from headrace.feeder import backlog, held_put, sender
 from headrace.stager.samples import blocks
 from tests.simulator import site as sites

@@ -7,7 +7,7 @@ import pytest
 
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import STOP_FILE
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_last_exits import DRIVER
 from tests.slurm.test_jobs import User

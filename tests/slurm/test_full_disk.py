@@ -4,7 +4,7 @@ import errno
 import subprocess
 from types import SimpleNamespace
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm.placement import place
 from headrace.launch.slurm.shell import JobShell

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.samples.arrears import LEAST_SHARE, ArrearsPlan
 from tests.stager.test_replay_buffer import Shop, priorities

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import LENGTH, Columns, encode_schema
-from headrace.core.config import Config
 from headrace.core.dealing import are_within, deal_by_bytes
 from headrace.core.messages import Assignment
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config
 from headrace.protocol.replica.speed import Cost, Speed
 from headrace.stager.samples.batching import Batcher
 from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer

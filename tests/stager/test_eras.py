@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Era, Use
 from headrace.core.samples import PutId, Span
+from headrace.core.stored.eras import Era, Use
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.view import View
 

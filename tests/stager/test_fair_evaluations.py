@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import LENGTH, Columns, encode_schema
-from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.dealing import dealable
-from headrace.core.eras import Era, Use
 from headrace.core.messages import EvalLoss, WantBatch, WantEvalBatch
 from headrace.core.samples import Holdout, PutId, Span
+from headrace.core.settings.config import MB, Config, StagingSettings, TrainingSettings
+from headrace.core.stored.eras import Era, Use
 from headrace.protocol.replica.supply import Supply
 from headrace.stager.past.choices import fair_draw
 from headrace.stager.past.heir import Heir

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.config import MB, Config
 from headrace.core.messages import Assignment
+from headrace.core.settings.config import MB, Config
 from headrace.feeder.sender import PATIENCE_S
 from headrace.stager.samples.gate import Gate
 from tests.protocol.rig import filled

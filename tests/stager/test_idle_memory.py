@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.config import Config, TrainingSettings
+from headrace.core.settings.config import Config, TrainingSettings
 from headrace.stager.stager import IdleMemory
 from headrace.stager.view import TICK_S, View
 from headrace.transport.memory import Arena

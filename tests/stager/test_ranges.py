@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.measures import MOST_RANGES
+from headrace.core.monitoring.measures import MOST_RANGES
 from headrace.core.samples import PutId, Span
 from headrace.stager.samples.blocks import Draw, StoredBlock
 from headrace.stager.samples.ranges import FieldRanges

@@ -8,8 +8,8 @@ import numpy as np
 from headrace.core.columns import checksum
 from headrace.core.layout import Layout, Member, ModelSpec, Routes
 from headrace.core.messages import Assignment, Plan, Slice
-from headrace.core.records import Decision
-from headrace.core.trace import Recorder
+from headrace.core.monitoring.trace import Recorder
+from headrace.core.stored.records import Decision
 from headrace.protocol.round.allreduce import MAX_ATTEMPTS, Assigned
 from headrace.protocol.round.transits import LinkLoad
 from headrace.stager.training.reducer import Reducer

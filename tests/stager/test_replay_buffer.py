@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import MB, Config, StagingSettings
-from headrace.core.records import Reason
 from headrace.core.samples import Permutation, PutId, Span
+from headrace.core.settings.config import MB, Config, StagingSettings
+from headrace.core.stored.records import Reason
 from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer
 
 SAMPLE_BYTES = 1024

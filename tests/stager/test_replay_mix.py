@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config
-from headrace.core.records import Retraining
 from headrace.core.samples import PutId, Span
-from headrace.core.undoing import Undone
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Retraining
+from headrace.core.stored.undoing import Undone
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 
 STEPS = count()

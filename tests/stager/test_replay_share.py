@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config, TrainingSettings
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, TrainingSettings
 from headrace.protocol.replica.speed import Speed
 from headrace.stager.samples.batching import Batcher
 from headrace.stager.samples.replay_buffer import ReplayBuffer

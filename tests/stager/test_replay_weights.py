@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config, StagingSettings
-from headrace.core.records import Reason
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, StagingSettings
+from headrace.core.stored.records import Reason
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.replay_weights import MOST_STRETCHES, ReplayWeights
 from tests.stager.test_replay_buffer import priorities

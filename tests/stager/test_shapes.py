@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config, DropSettings, TrainingSettings
 from headrace.core.messages import Assignment
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, DropSettings, TrainingSettings
 from headrace.protocol.replica.speed import Speed
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.serving import BatchServer

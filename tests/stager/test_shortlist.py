@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config, TrainingSettings
 from headrace.core.messages import Assignment
 from headrace.core.messages.status import GradientStatus
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import Config, TrainingSettings
 from headrace.protocol.replica.speed import Speed
 from headrace.protocol.replica.supply import Supply
 from headrace.protocol.round.heavy import choose_like_s

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import MB
-from headrace.core.eras import Era, Past, Use
-from headrace.core.run import Run
 from headrace.core.samples import PutId, Span
+from headrace.core.settings.config import MB
+from headrace.core.settings.run import Run
+from headrace.core.stored.eras import Era, Past, Use
 from headrace.launch.rundir import create_run
 from headrace.stager.past.files import DiskTask, SampleFiles
 from headrace.stager.samples.blocks import StoredBlock

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from headrace.stager.samples import unseen_buffer
 from tests.stager.test_replay_buffer import Shop, priorities
 

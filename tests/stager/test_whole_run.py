@@ -11,10 +11,10 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import MB, Config, StagingSettings
-from headrace.core.eras import Recollection, Use
-from headrace.core.records import CommitPointer, Phase
 from headrace.core.samples import PutId, SampleSet, Span
+from headrace.core.settings.config import MB, Config, StagingSettings
+from headrace.core.stored.eras import Recollection, Use
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.protocol.log.past import USUAL_ERAS, Chronicle
 from headrace.stager.past.choices import fair_draw
 from headrace.stager.past.files import DiskTask, SampleFiles

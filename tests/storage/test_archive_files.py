@@ -6,8 +6,8 @@ import msgspec
 from hypothesis import given
 from hypothesis import strategies as st
 
-from headrace.core.archive import ArchivePart, Manifest
-from headrace.core.records import ArchiveRef, Commit, FileRef
+from headrace.core.stored.archive import ArchivePart, Manifest
+from headrace.core.stored.records import ArchiveRef, Commit, FileRef
 from headrace.storage import archive_files
 from headrace.storage.archive_files import FileSet, named_by
 from headrace.storage.repair import DELETE_AFTER_S

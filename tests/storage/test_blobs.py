@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.storage.blobs import BlobStore
 
 

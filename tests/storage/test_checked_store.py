@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec import msgpack
 
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from headrace.protocol.log.swap import POINTER_KEY, checksum_of_others
 from headrace.storage.etcd.checked_store import DAMAGED, CheckedStore, seal
 from tests.etcd.test_disk import each_bit_flipped

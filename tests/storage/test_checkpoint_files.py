@@ -10,7 +10,7 @@ import pytest
 from headrace.core.columns import checksum
 from headrace.core.host import Receiver
 from headrace.core.messages import Collect
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.storage.blobs import CheckpointFiles
 from headrace.storage.disk import FileDisk
 from tests.transport.conftest import host  # noqa: F401

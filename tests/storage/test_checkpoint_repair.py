@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.records import Commit, CommitPointer, FileRef
+from headrace.core.stored.records import Commit, CommitPointer, FileRef
 from headrace.storage.repair import CheckpointRepair
 
 

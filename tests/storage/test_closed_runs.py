@@ -3,7 +3,7 @@
 import shutil
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger.source import pointers_on_disk
 
 

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.storage.history_repair import HistoryRepair
 
 

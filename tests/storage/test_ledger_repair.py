@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.archive import Manifest
 from headrace.core.columns import checksum
-from headrace.core.config import MB, LedgerSettings
-from headrace.core.records import ArchiveRef, CommitPointer, FileRef, SavedMetrics, Segment
+from headrace.core.settings.config import MB, LedgerSettings
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.records import ArchiveRef, CommitPointer, FileRef, SavedMetrics, Segment
 from headrace.storage.repair import DELETE_AFTER_S, LedgerRepair
 from tests.simulator.network import Network
 from tests.simulator.storage import Disk, Platter

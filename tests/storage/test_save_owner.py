@@ -3,7 +3,7 @@
 from pathlib import Path
 from types import SimpleNamespace
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import create_run
 from headrace.storage.sample_files import Folder
 

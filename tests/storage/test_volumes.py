@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from headrace.core.eras import SampleSave
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.eras import SampleSave
 from headrace.launch.rundir import create_run
 from headrace.storage import volumes
 from headrace.storage.copies import is_in_doubt, note_home

@@ -113,7 +113,8 @@ def make_run(directory, crashes):
         "run": {"lost_after_s": 2.0},
         "training": {"held_out_share": 0.25, "evaluate_every": 5, "checkpoint_every_s": 3.0},
     }
-    if hasattr(import_module("headrace.core.config"), "LedgerSettings"):
+    package = "headrace.core.settings" if find_spec("headrace.core.settings") else "headrace.core"
+    if hasattr(import_module(f"{package}.config"), "LedgerSettings"):
         settings["ledger"] = {"compact_after_mb": 0.03}
 
     def job(*steps_and_pause):

@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 from msgspec import inspect
 
-from headrace.core.metrics import MetricsHistory
-from headrace.core.migrations import FORMER_PLACES
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.stored.migrations import FORMER_PLACES
 from tests.packaging.test_versions import STORED
 
 

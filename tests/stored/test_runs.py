@@ -14,7 +14,7 @@ from typer.testing import CliRunner
 
 import headrace
 from headrace.cli.main import app
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import reading
 from tests.needs import needs_pytorch

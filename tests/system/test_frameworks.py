@@ -14,7 +14,7 @@ import torch
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.watch.prometheus import exposition
 from headrace.watch.scalars import write_scalars
 from tests.system.framework_loops import Model

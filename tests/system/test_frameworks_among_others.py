@@ -17,8 +17,8 @@ from torchmetrics import SumMetric
 
 import headrace
 from headrace import HeadraceError
-from headrace.core import retraining
-from headrace.core.run import Run
+from headrace.core.settings import retraining
+from headrace.core.settings.run import Run
 from headrace.trainer.frameworks import origin, turns
 from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared

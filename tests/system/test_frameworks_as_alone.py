@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader
 
 import headrace
 from headrace import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.trainer.frameworks.turns import BarrierCount, SavedVersions
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 import headrace
 from headrace.client.client import close_before_stop
 from headrace.client.close_detector import CloseDetector
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
-from headrace.core.records import ArchiveRef, Phase
-from headrace.core.run import Run, check_settled, settle
 from headrace.core.samples import Holdout, PutId
+from headrace.core.settings.run import Run, check_settled, settle
+from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.core.stored.records import ArchiveRef, Phase
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers, note_format
 from headrace.launch.rundir import create_run, free_keepers
@@ -265,7 +265,7 @@ def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_w
 
 SWAPPED_AS_IT_STARTS = """
 import sys
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.keeper import service
 
 def put_back_a_backup(run):

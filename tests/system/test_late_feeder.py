@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow.parquet
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger.export.exporter import Selection, export
 from tests.system.rig import PATIENCE_S, until
 

@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 import headrace
-from headrace.core.memory_budget import PROCESS_BYTES
+from headrace.core.settings.memory_budget import PROCESS_BYTES
 from tests.system.rig import ENV, until
 from tests.system.test_memory import MIB, shared_bytes
 

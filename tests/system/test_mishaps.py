@@ -8,8 +8,8 @@ import pytest
 
 import headrace
 from headrace.core.messages import Ask
-from headrace.core.records import CommitPointer
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer
 from headrace.transport.keepers import ask
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger.source import pointers_on_disk
 from headrace.protocol.replica.session import NO_VERDICT
 from tests.cli.programs import SAMPLES, simulation, training

@@ -16,8 +16,8 @@ from torch.optim import lr_scheduler as schedules
 
 import headrace
 from headrace import HeadraceError
-from headrace.core.attachments import FIRST_LINK
-from headrace.core.run import Run
+from headrace.core.settings.attachments import FIRST_LINK
+from headrace.core.settings.run import Run
 from headrace.launch.members import check_ensemble
 from headrace.launch.rundir import create_run
 from headrace.trainer.loop.supply import BatchSupply

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 import torch
 
-from headrace.core.chunks import WHOLE, Share, ShareWriter, pace_in
 from headrace.core.columns import checksum
+from headrace.core.transfer.chunks import WHOLE, Share, ShareWriter, pace_in
 from headrace.storage import snapshot
 from headrace.trainer.team import saving
 

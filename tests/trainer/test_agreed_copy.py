@@ -11,7 +11,7 @@ from torch import nn, optim
 
 from headrace import HeadraceError
 from headrace.core.messages import Load, Reached, Update
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.trainer import device
 from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.state import agreed_copy

@@ -3,9 +3,9 @@ import pytest
 import torch
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config, RunSettings
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, PutId, SampleId, Span
+from headrace.core.settings.config import Config, RunSettings
 from headrace.trainer.batch import Batch
 
 SEED, COUNT = 5, 11

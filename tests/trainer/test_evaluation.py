@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 import torch
 
-from headrace.core.config import TrainingSettings
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, Keep
+from headrace.core.settings.config import TrainingSettings
 from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.loop.evaluation import evaluator_for
 from headrace.trainer.state.replica import TorchReplica

@@ -15,7 +15,7 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
-from headrace.core.records import Commit
+from headrace.core.stored.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
 from headrace.trainer.optimizer.optimizing import parameters_of

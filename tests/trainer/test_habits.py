@@ -13,8 +13,8 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError, ProgressLR, RunningNorm
-from headrace.core.measures import Measures, pool
-from headrace.core.records import Decision
+from headrace.core.monitoring.measures import Measures, pool
+from headrace.core.stored.records import Decision
 from headrace.storage import snapshot
 from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.state.replica import TorchReplica

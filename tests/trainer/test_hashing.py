@@ -7,8 +7,8 @@ import pytest
 import torch
 import xxhash
 
-from headrace.core import hashing
-from headrace.core.hashing import CHUNK_BYTES, hash_array, hash_arrays
+from headrace.core.native import hashing
+from headrace.core.native.hashing import CHUNK_BYTES, hash_array, hash_arrays
 from headrace.trainer.device import digest, hash_tensors
 
 
@@ -62,7 +62,7 @@ def test_a_helper_that_is_stuck_in_a_chunk_delays_nobody(monkeypatch):
 def test_hashing_works_in_a_forked_child_and_at_exit():
     script = """
 import atexit, os, threading, numpy as np
-from headrace.core import hashing
+from headrace.core.native import hashing
 hashing.usable_threads = lambda: 3
 array = np.arange(1 << 22)
 def report():

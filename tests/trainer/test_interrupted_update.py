@@ -5,11 +5,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from headrace.core.chunks import WHOLE
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Load, Save, Saved, Update
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
+from headrace.core.transfer.chunks import WHOLE
 from headrace.trainer.loop.driver import ReplicaDriver
 from tests.simulator.model import model_spec
 

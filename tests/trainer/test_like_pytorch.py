@@ -10,7 +10,7 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError, ProgressLR, RunningNorm
-from headrace.core.records import Commit
+from headrace.core.stored.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.state.replica import TorchReplica

@@ -6,8 +6,8 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from headrace.core.chunks import WHOLE, Share, chunk_at, chunk_bytes
 from headrace.core.columns import checksum
+from headrace.core.transfer.chunks import WHOLE, Share, chunk_at, chunk_bytes
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.saving import ShareCopy

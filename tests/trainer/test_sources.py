@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from headrace import HeadraceError
-from headrace.core import retraining
+from headrace.core.settings import retraining
 from headrace.storage import snapshot
 from headrace.trainer.state import sources
 from headrace.trainer.state.replica import TorchReplica

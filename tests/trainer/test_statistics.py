@@ -8,7 +8,7 @@ from torch import nn, optim
 from torch.ao import quantization
 
 from headrace import HeadraceError, RunningNorm
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_replica import gradient
 

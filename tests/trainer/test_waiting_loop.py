@@ -9,8 +9,8 @@ from unittest.mock import MagicMock, Mock
 import numpy as np
 import pytest
 
-from headrace.core.chunks import WHOLE
 from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy, WantBatch
+from headrace.core.transfer.chunks import WHOLE
 from headrace.trainer.loop.access import Access
 from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.loop.link import StagerLink

@@ -11,8 +11,8 @@ from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
 from headrace.cli.weights import write_weights
-from headrace.core.chunks import WHOLE
-from headrace.core.records import Commit, Decision, FileRef
+from headrace.core.stored.records import Commit, Decision, FileRef
+from headrace.core.transfer.chunks import WHOLE
 from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica

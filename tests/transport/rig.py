@@ -7,11 +7,11 @@ from pathlib import Path
 import numpy as np
 
 from headrace.core.columns import checksum
-from headrace.core.config import Config, RunSettings
 from headrace.core.host import Receiver
 from headrace.core.messages import LoggedUpdate
-from headrace.core.records import Decision
-from headrace.core.run import Run
+from headrace.core.settings.config import Config, RunSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Decision
 from headrace.transport.host import RealHost
 
 ANY_PORT = "127.0.0.1:0"

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from headrace.core.config import Config, RunSettings
-from headrace.core.run import Run
+from headrace.core.settings.config import Config, RunSettings
+from headrace.core.settings.run import Run
 from headrace.transport.tls import contexts
 
 

@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import checksum
-from headrace.core.config import Config, RunSettings
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Bye, Dismiss, LoggedUpdate, Taken, WantBatch
-from headrace.core.records import Decision
-from headrace.core.run import Run
+from headrace.core.settings.config import Config, RunSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Decision
 from headrace.transport.blocking import Connection
 from headrace.transport.frames import STAGING_BYTES
 from headrace.transport.host import RealHost, own_address

@@ -95,10 +95,10 @@ def test_a_descriptor_is_watched_until_unwatched(host):
 
 SERVICE = """
 import logging, pathlib
-from headrace.core.config import Config
+from headrace.core.settings.config import Config
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 start_logging("stager", "node%7")
 host = RealHost(Run(pathlib.Path(), Config(), b"secret"))
 host.after(0, lambda: logging.getLogger("headrace.stager").info("up"))

@@ -3,8 +3,8 @@
 import os
 import signal
 
-from headrace.core.config import Config
-from headrace.core.run import Run
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.transport.presence import Seat, count_trainers
 
 

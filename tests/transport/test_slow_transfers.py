@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from headrace.core import files
 from headrace.core.columns import checksum
 from headrace.core.host import Receiver
 from headrace.core.messages import FileChunk, Stored
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer import files
 from headrace.storage.blobs import BlobStore, FileUpload, IdleLinks
 from tests.transport.rig import ANY_PORT, until
 

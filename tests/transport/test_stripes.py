@@ -12,10 +12,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from headrace.core.config import parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import AddStripe, Taken
+from headrace.core.settings.config import parse_config
 from headrace.transport import striping
 from headrace.transport.cards import LONGEST_REST_S, Cards, addresses_of
 from headrace.transport.frames import Inbox, Outbox

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 import xxhash
 
-from headrace.core import hashing
 from headrace.core.messages import Slice
+from headrace.core.native import hashing
 from headrace.transport.frames import READ_BYTES, BadFrame, Inbox, Outbox
 from headrace.transport.stripe import TcpStripe
 

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import headrace
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger import reading
 from headrace.watch.overview import Watcher
 from tests.system.rig import PATIENCE_S

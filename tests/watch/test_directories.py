@@ -9,8 +9,8 @@ import psutil
 import pytest
 
 import headrace
-from headrace.core.records import Phase, SavedMetrics
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase, SavedMetrics
 from headrace.ledger import reading
 from headrace.watch.overview import Watcher
 from headrace.watch.prometheus import exposition

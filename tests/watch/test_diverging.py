@@ -12,10 +12,10 @@ import pytest
 from msgspec.structs import replace
 
 import headrace
-from headrace.core.divergence import LossWatch
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import CommitPointer, Decision, KeptCheckpoint, Retraining, Version
-from headrace.core.run import Run
+from headrace.core.monitoring.divergence import LossWatch
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, Decision, KeptCheckpoint, Retraining, Version
 from headrace.ledger.source import Source
 from headrace.watch.diverging import figures
 from headrace.watch.prometheus import exposition

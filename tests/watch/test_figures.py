@@ -12,8 +12,8 @@ from typer.testing import CliRunner
 
 import headrace
 from headrace.cli.main import app
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import Decision, PartialSum, Phase, PhaseChange, Version
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.stored.records import Decision, PartialSum, Phase, PhaseChange, Version
 from headrace.watch import panels
 from tests.clients.build import installed
 from tests.producer.rig import each_client

@@ -23,9 +23,9 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 import headrace
 from headrace.core.errors import HeadraceError
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import EventBatch
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import EventBatch
 from headrace.watch import panels
 from headrace.watch.scalars import Scalars, write_scalars
 from tests.system.rig import HEADRACE, PATIENCE_S

@@ -2,10 +2,10 @@
 
 import pytest
 
-from headrace.core.config import Config
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import EventBatch
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import EventBatch
 from headrace.watch.overview import compose
 
 IN_DOUBT = {"opened_ranks": [3], "failed_ranks": (3,), "latest": ((3, 7),), "unordered_ranks": (3,)}

@@ -2,8 +2,8 @@
 
 import pytest
 
-from headrace.core.config import Config
-from headrace.core.metrics import MetricsHistory
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import Config
 from headrace.protocol.log.log_state import LogState
 from headrace.watch.diagnosis import succeeded
 from headrace.watch.situation import Situation

@@ -8,8 +8,7 @@ import pytest
 from msgspec.structs import replace
 from rich.console import Console
 
-from headrace.core.config import parse_config
-from headrace.core.metrics import (
+from headrace.core.monitoring.metrics import (
     MOST_PERIODS,
     GoneTrainer,
     Interval,
@@ -19,8 +18,9 @@ from headrace.core.metrics import (
     StagerMetrics,
     TrainerMetrics,
 )
-from headrace.core.records import Decision, Evaluated, EventBatch, Version
-from headrace.core.run import Run
+from headrace.core.settings.config import parse_config
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Decision, Evaluated, EventBatch, Version
 from headrace.transport.keepers import Replies
 from headrace.watch import panels
 from headrace.watch.diagnosis import out_of_touch

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from headrace.core.messages import Trace
-from headrace.core.trace import MOST_EVENTS, Recorder, Timeline
+from headrace.core.monitoring.trace import MOST_EVENTS, Recorder, Timeline
 from headrace.watch.timeline import align
 
 

@@ -9,9 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 import headrace
-from headrace.core.config import Config
-from headrace.core.metrics import CurrentState, Interval, MetricsHistory, Node, StagerMetrics, TrainerMetrics
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import (
+    CurrentState,
+    Interval,
+    MetricsHistory,
+    Node,
+    StagerMetrics,
+    TrainerMetrics,
+)
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.keeper.metrics import LONGER_S, LONGER_STEPS, RecentWindow, Totals
 from headrace.protocol.round.gaps import LongGap
 from headrace.protocol.round.slow_nodes import LATE_SLICES

@@ -7,8 +7,8 @@ from collections import Counter
 from pathlib import Path
 
 import headrace
-from headrace.core.config import Config, TrainingSettings
 from headrace.core.samples import Holdout, PutId
+from headrace.core.settings.config import Config, TrainingSettings
 from tests.clients.build import installed, need, run
 from tests.system.rig import ENV, PATIENCE_S, Rig, until
 from tests.windows.simulate import AFTER, PASSES, TARGETS

@@ -5,9 +5,9 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.config import Config, RunSettings, TrainingSettings
-from headrace.core.records import Held
 from headrace.core.samples import Holdout, PutId
+from headrace.core.settings.config import Config, RunSettings, TrainingSettings
+from headrace.core.stored.records import Held
 from headrace.feeder import cutter, slabs
 from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, expected

@@ -153,7 +153,7 @@ static bool offer(Handover *handover) {
      * Without one, a late feeder waits for the next offer. */
     if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
     if (offer_at(handover, &handover->address_key)) return true;
-    Key spare; /* as Run.spare_address in core/run.py */
+    Key spare; /* as Run.spare_address in core/settings/run.py */
     char second[24];
     int length = sprintf(second, "%lld", (long long)time(NULL));
     return !hr_sign(&spare, &handover->address_key, KEY_BYTES, second, (size_t)length) && offer_at(handover, &spare);

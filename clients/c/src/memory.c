@@ -62,7 +62,7 @@ int64_t hr_address_space_left(void) {
     return (int64_t)limit.rlim_cur - pages * sysconf(_SC_PAGESIZE);
 }
 
-/* As mappable_ring_bytes in core/memory_budget.py. */
+/* As mappable_ring_bytes in core/settings/memory_budget.py. */
 static int64_t within_address_space(int64_t bytes, const Settings *settings) {
     return MIN(bytes, MAX(MB, hr_address_space_left() / (settings->has_ring_mb ? 2 : 8)));
 }

@@ -1,4 +1,4 @@
-/* A rank's share of its node's memory, as in core/memory_budget.py and transport/machine.py. */
+/* A rank's share of its node's memory, as in core/settings/memory_budget.py and transport/machine.py. */
 #pragma once
 #include "handover.h"
 #include "writer.h"

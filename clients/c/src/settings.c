@@ -16,7 +16,7 @@
 #include "toml.h"
 
 #define WHITE_SPACE " \t\n\r\v\f"
-#define DEFAULT_KEEPER "127.0.0.1:7400" /* as in core/config.py */
+#define DEFAULT_KEEPER "127.0.0.1:7400" /* as in core/settings/config.py */
 enum { MIN_SECRET_BYTES = 16 };
 
 static const char *given(const char *text) { return text && *text ? text : NULL; }
@@ -181,7 +181,7 @@ static headrace_status derive_keys(Settings *settings, const char *secret, const
     if (length < MIN_SECRET_BYTES)
         return hr_fail(HEADRACE_BAD_RUN, "The run's secret is too short: use at least %d random characters.",
                        MIN_SECRET_BYTES);
-    char run[32] = "", ring[96]; /* as Run.key in core/run.py */
+    char run[32] = "", ring[96]; /* as Run.key in core/settings/run.py */
     if (settings->run_id) snprintf(run, sizeof run, "run/%lld/", (long long)settings->run_id);
     int end = snprintf(ring, sizeof ring, "%sring/%llu", run, (unsigned long long)settings->seed);
     if (settings->ranks_per_member) sprintf(ring + end, "/%lld", (long long)settings->ranks_per_member);

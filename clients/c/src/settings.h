@@ -1,6 +1,6 @@
 /* What a rank needs of its run: a few settings, and two keys that are derived from the secret.
  *
- * They come from the same two files and the same variables as in core/run.py, so no other process need be up.
+ * They come from the same two files and the same variables as in core/settings/run.py, so no other process need be up.
  */
 #pragma once
 #include "common.h"
@@ -20,7 +20,7 @@ typedef struct KindWeight {
 
 typedef struct {
     int64_t rank, ring_bytes, memory_bytes; /* the last is 0 if run.toml leaves it to the machine */
-    int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/ensemble.py */
+    int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/settings/ensemble.py */
     int64_t start;                          /* the number in HEADRACE_START, or 0 */
     bool has_ring_mb;
     uint64_t seed;
@@ -39,7 +39,7 @@ headrace_status hr_read_settings(Settings *settings, const char *run, int64_t me
                                  const char *node);
 void hr_free_settings(Settings *settings);
 
-/* As DropSettings.weight in core/config.py. */
+/* As DropSettings.weight in core/settings/config.py. */
 double hr_weight(const Settings *settings, const char *kind);
 
 /* Refuses pairs and windows that are too long for the stretches that are held out. NULL passes. */

@@ -14,8 +14,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
+from headrace.core.stored.checksums import seal_json, unseal_json
 
 
 class Progress:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from headrace.bridge.arrays import Attributes
 from headrace.bridge.step import Step
-from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.stored.checksums import seal_json, unseal_json
 
 log = logging.getLogger(__name__)
 

@@ -10,9 +10,9 @@ from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.bridge.writer import FailureNote, StreamWriter
 from headrace.bridge.writer_news import WriterNews, ending_in_ledger
-from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.run import Run
 from headrace.producer.producer import Producer
 from headrace.transport.gate import guard_sst
 from headrace.transport.logs import start_logging

@@ -25,8 +25,8 @@ from headrace.bridge.writer import FailureNote, StreamWriter
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.joining import joining
-from headrace.core.privacy import check_parents, is_in_reach
+from headrace.core.settings.joining import joining
+from headrace.core.settings.privacy import check_parents, is_in_reach
 from headrace.ring.layout import MAX_RELAYED
 
 log = logging.getLogger(__name__)

@@ -15,8 +15,8 @@ from pathlib import Path
 
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import OPEN_TO_OTHERS
-from headrace.core.run import Run
+from headrace.core.settings.privacy import OPEN_TO_OTHERS
+from headrace.core.settings.run import Run
 from headrace.ring.layout import START_VARIABLE
 from headrace.transport.gate import guarded_environment
 

@@ -14,9 +14,9 @@ from pathlib import Path
 import msgspec
 
 from headrace.bridge.progress import open_own
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.checksums import seal_json, unseal_json
 
 RENEWED_EVERY_S = 1.0
 MOST_STREAMS = 64

@@ -19,8 +19,8 @@ from headrace.cli import report
 from headrace.cli.follow import follow
 from headrace.client.exits import EXITS_FILE, STOP_FILE
 from headrace.client.training_order import ORDERS_DIRECTORY
-from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
+from headrace.core.stored.eras import describe_steps
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
 from headrace.launch.local import LocalRun

@@ -18,8 +18,8 @@ from headrace.cli import recovery, tables
 from headrace.cli.signals import exit_on
 from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import make_private
-from headrace.core.run import Run
+from headrace.core.settings.privacy import make_private
+from headrace.core.settings.run import Run
 from headrace.launch.slurm.verbs import SlurmCommand, slurm, slurm_node, write_script
 
 if TYPE_CHECKING:
@@ -390,7 +390,7 @@ def export(
         if best or optimizer or at_hand or version is not None or close is not None:
             raise HeadraceError("--follow writes the newest weights: give it only --output and --ema.")
         return keep_current(run_dir, output or run_dir / "model.pt", ema)
-    from headrace.core.checkpoints import choose, is_latest_unscored
+    from headrace.core.stored.checkpoints import choose, is_latest_unscored
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 

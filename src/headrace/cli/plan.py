@@ -21,10 +21,10 @@ from headrace.cli.plan_round import (
     tail_s,
     unread_bytes,
 )
-from headrace.core import int8
-from headrace.core.config import LEAST_MEMORY_MB, MB, Config
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
-from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
+from headrace.core.native import int8
+from headrace.core.settings.config import LEAST_MEMORY_MB, MB, Config
+from headrace.core.settings.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
 from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
 from headrace.keeper.flow.admission import FANOUT as KEEPER_FANOUT

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from headrace.core.chunks import MOST_SHARES
-from headrace.core.config import Config
 from headrace.core.layout import MAX_SLICE_BYTES, Routes
+from headrace.core.settings.config import Config
+from headrace.core.transfer.chunks import MOST_SHARES
 from headrace.protocol.recovery.commits import LEAST_SHARE_BYTES
 
 # Costs on one core, as measured on loopback.

@@ -9,7 +9,7 @@ from typer import Option
 
 import headrace
 from headrace.cli.tables import AtHand, Close, RunDir
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 
 def checkpoints(
@@ -22,7 +22,7 @@ def checkpoints(
     from rich.console import Console
     from rich.table import Column, Table
 
-    from headrace.core.checkpoints import describe_checkpoints
+    from headrace.core.stored.checkpoints import describe_checkpoints
     from headrace.ledger.source import Source
 
     run = Run.open(run_dir)

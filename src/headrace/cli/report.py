@@ -10,8 +10,8 @@ from rich.padding import Padding
 from rich.table import Column, Table
 
 import headrace
-from headrace.core.eras import describe_forgotten, describe_steps
 from headrace.core.errors import HeadraceError
+from headrace.core.stored.eras import describe_forgotten, describe_steps
 from headrace.ledger.fates import ANY_RANK
 
 MOST_SHOWN = 20

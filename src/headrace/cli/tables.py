@@ -11,7 +11,7 @@ from typer import Argument, Option
 
 import headrace
 from headrace.cli.signals import exit_on
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
 

@@ -13,8 +13,8 @@ from weakref import WeakMethod
 from headrace.client.exits import ask_launchers_to_stop, is_being_reopened
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.core.records import CommitPointer, Phase, TrainOn
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, Phase, TrainOn
 from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source, ask_own, refuse_successor

@@ -17,8 +17,8 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Ask, Farewell, Message
-from headrace.core.records import CommitPointer, FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, FileRef, Phase
 from headrace.ledger.source import pointers_on_disk
 from headrace.transport.keepers import ask
 

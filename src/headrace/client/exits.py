@@ -26,9 +26,9 @@ from msgspec.structs import replace
 from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
-from headrace.core.migrations import former_launch_marks
-from headrace.core.records import FileRef
-from headrace.core.run import Run, is_held
+from headrace.core.settings.run import Run, is_held
+from headrace.core.stored.migrations import former_launch_marks
+from headrace.core.stored.records import FileRef
 
 EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
 JOINED_VARIABLE = "HEADRACE_JOINED_FILE"

@@ -25,8 +25,8 @@ from headrace.client.exits import (
     with_unseen_close,
 )
 from headrace.client.slurm_queue import was_any_queued
-from headrace.core.records import FileRef, Phase
-from headrace.core.run import Run, is_held
+from headrace.core.settings.run import Run, is_held
+from headrace.core.stored.records import FileRef, Phase
 
 QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
 

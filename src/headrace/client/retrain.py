@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from headrace.client.client import GIVE_UP_S, reply_s
 from headrace.client.training_order import has_launcher, note_called_off, order_training, withdraw_orphan
-from headrace.core.checkpoints import choose
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Answer, Ask
-from headrace.core.records import CommitPointer, Phase, RetrainRequest
-from headrace.core.retraining import MOST_IDS, as_variable
-from headrace.core.run import Run
+from headrace.core.settings.retraining import MOST_IDS, as_variable
+from headrace.core.settings.run import Run
+from headrace.core.stored.checkpoints import choose
+from headrace.core.stored.records import CommitPointer, Phase, RetrainRequest
 from headrace.ledger.source import Source, refuse_successor
 from headrace.transport.keepers import ask
 

@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from headrace.client.exits import LAUNCHER_LOCK, last_launch, try_to_write
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import make_private
-from headrace.core.records import RetrainRequest
-from headrace.core.retraining import CALLED_OFF, requested
-from headrace.core.run import Run, is_held, locked
+from headrace.core.settings.privacy import make_private
+from headrace.core.settings.retraining import CALLED_OFF, requested
+from headrace.core.settings.run import Run, is_held, locked
+from headrace.core.stored.records import RetrainRequest
 
 T = TypeVar("T")
 

@@ -204,8 +204,8 @@ def gather_in_numpy(source: Bytes, starts: Integers, sizes: Integers, out: Bytes
         at += size
 
 
-NATIVE = find_spec("headrace.core._runs") is not None
-gather_runs: Gather = import_module("headrace.core._runs").gather if NATIVE else gather_in_numpy
+NATIVE = find_spec("headrace.core.native._runs") is not None
+gather_runs: Gather = import_module("headrace.core.native._runs").gather if NATIVE else gather_in_numpy
 
 
 def as_raw(array: Array) -> Array:

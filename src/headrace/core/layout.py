@@ -15,8 +15,8 @@ from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
-from headrace.core import int8
 from headrace.core.bounds import Name, Process
+from headrace.core.native import int8
 
 T = TypeVar("T")
 
@@ -104,7 +104,7 @@ class ModelSpec(Struct, frozen=True, array_like=True):
         0  # the digest of the state's names and shapes, which no change of hyperparameters alters
     )
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
-    blocks: int = 0  # the vector begins with so many blocks of 8-bit numbers instead: see core/int8.py
+    blocks: int = 0  # the vector begins with so many blocks of 8-bit numbers instead: see core/native/int8.py
     former_structure: int = 0  # what `structure` was for this model up to format 6, if it was another
 
     def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:

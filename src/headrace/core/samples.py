@@ -21,8 +21,8 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from headrace.core import migrations
-from headrace.core.config import Config
+from headrace.core.settings.config import Config
+from headrace.core.stored import migrations
 
 MAX_COUNT = (1 << 31) - 1  # keeps stride * priority within 64 bits
 

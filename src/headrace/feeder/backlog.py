@@ -8,7 +8,7 @@ from itertools import accumulate, islice
 from math import ceil
 from random import Random
 
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut, OutgoingBlock, block_samples
 from headrace.ring.reader import RingReader
 

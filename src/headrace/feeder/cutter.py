@@ -12,8 +12,8 @@ from itertools import accumulate, islice, pairwise
 import numpy as np
 
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
+from headrace.core.native.tiles import TileAxis, TileReader
 from headrace.core.samples import Permutation
-from headrace.core.tiles import TileAxis, TileReader
 from headrace.feeder.matching import NO_ROW, Population
 from headrace.feeder.slabs import Reach, cut_out, interleave
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe

@@ -12,14 +12,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from headrace.core.config import Config
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
-from headrace.core.memory_budget import share_bytes
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
+from headrace.core.settings.config import Config
+from headrace.core.settings.memory_budget import share_bytes
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending

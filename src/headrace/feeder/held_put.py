@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns
-from headrace.core.event_buffer import EventBuffer
-from headrace.core.records import Doubted, Held, Reason
 from headrace.core.samples import PutId, Span
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Doubted, Held, Reason
 from headrace.feeder.cutter import Cutter
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader

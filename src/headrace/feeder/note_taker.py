@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ring.endings import (
     LastWords,
     forget_bytes,

@@ -15,7 +15,8 @@ from functools import partial
 from math import inf
 
 from headrace.client.close_detector import phase_on_disk
-from headrace.core.attachments import (
+from headrace.core.errors import HeadraceError
+from headrace.core.settings.attachments import (
     ATTACHED_DIRECTORY,
     ENDED_LATELY_FILE,
     Endings,
@@ -25,10 +26,9 @@ from headrace.core.attachments import (
     name_prefix,
     wanting_samples,
 )
-from headrace.core.ensemble import launched_ranks
-from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase, RankClosed, Started
-from headrace.core.run import Run, node_name
+from headrace.core.settings.ensemble import launched_ranks
+from headrace.core.settings.run import Run, node_name
+from headrace.core.stored.records import Phase, RankClosed, Started
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.sender import PATIENCE_S
 from headrace.feeder.source import RingSource

@@ -14,10 +14,10 @@ from contextlib import suppress
 from functools import partial
 
 from headrace.client.close_detector import CloseDetector
-from headrace.core.atomics import require_ordering
-from headrace.core.ensemble import launched_ranks
-from headrace.core.records import Started
-from headrace.core.run import Run, check_settled, node_name
+from headrace.core.native.atomics import require_ordering
+from headrace.core.settings.ensemble import launched_ranks
+from headrace.core.settings.run import Run, check_settled, node_name
+from headrace.core.stored.records import Started
 from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.outlets import Outlets

@@ -11,9 +11,10 @@ from functools import partial
 from typing import Literal
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
-from headrace.core.event_buffer import EventBuffer
-from headrace.core.records import (
+from headrace.core.samples import Holdout, Permutation, PutId, Span
+from headrace.core.settings.config import Config
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import (
     Doubted,
     Dropped,
     Held,
@@ -31,7 +32,6 @@ from headrace.core.records import (
     Tapped,
     Unrecorded,
 )
-from headrace.core.samples import Holdout, Permutation, PutId, Span
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut

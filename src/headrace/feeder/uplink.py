@@ -19,7 +19,6 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from headrace.core.columns import Bytes
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Farewell,
@@ -31,7 +30,8 @@ from headrace.core.messages import (
     Redirect,
 )
 from headrace.core.messages.testimony import Testimony
-from headrace.core.relay import Children, patience_s
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.transfer.relay import Children, patience_s
 
 FANOUT = 32
 SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected

@@ -15,9 +15,9 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from headrace.core.config import MB, Config
 from headrace.core.host import Host
-from headrace.core.memory_budget import share_bytes
+from headrace.core.settings.config import MB, Config
+from headrace.core.settings.memory_budget import share_bytes
 from headrace.ring.handover import HUGE_PAGE_BYTES
 from headrace.ring.reader import RingReader
 from headrace.transport.machine import node_bytes

@@ -16,9 +16,9 @@ from math import inf
 from typing import NamedTuple
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
-from headrace.core.records import Reason
 from headrace.core.samples import Holdout, Permutation, PutId
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Reason
 from headrace.feeder.attempts import StepSize, thrown_away
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter

@@ -19,9 +19,9 @@ from headrace.core.host import new_id
 from headrace.core.messages import HeldOutSamples, Hello, ReportScores, WantDonor, WantHeldOut
 from headrace.core.messages.following import MOST_SCORED
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.privacy import SAFE_PATH
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.privacy import SAFE_PATH
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.follower.mailbox import Delivery, collect, contents, tell_scoring
 from headrace.ledger.source import has_successor
 from headrace.transport.blocking import Connection

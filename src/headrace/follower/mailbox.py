@@ -25,7 +25,7 @@ import xxhash
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import LentFile, Standing
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.transport.machine import limiting_cgroups
 
 MOST_BYTES = 1 << 16  # of a message

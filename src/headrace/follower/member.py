@@ -1,18 +1,26 @@
-"""A follower's place in the tree (core/weight_tree.py): it finds a parent, and passes on what that sends."""
+"""A follower's place in the tree (core/transfer/weight_tree.py): it passes on what its parent sends."""
 
 from collections import deque
 from collections.abc import Callable
 
 import xxhash
 
-from headrace.core.chunks import MAX_FILE_BYTES, chunk_at
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import FileChunk, Follow, Following, Hello, LentFile, Message, Redirect, Standing
 from headrace.core.messages.following import MOST_AVOIDED
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.weight_tree import BEAT_S, SILENT_S, THREADS_FROM_BYTES, Branch, Lender, Pulse, WeightsFile
+from headrace.core.transfer.chunks import MAX_FILE_BYTES, chunk_at
+from headrace.core.transfer.weight_tree import (
+    BEAT_S,
+    SILENT_S,
+    THREADS_FROM_BYTES,
+    Branch,
+    Lender,
+    Pulse,
+    WeightsFile,
+)
 
 PLACES = 2
 MOST_FAILED_LOANS = 2  # in a row, before it asks for chunks. One may only have come too late.

@@ -22,9 +22,9 @@ from headrace.core.layout import Member
 from headrace.core.messages import Standing, WantDonor
 from headrace.core.messages.testimony import Testimony
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.records import Phase
-from headrace.core.run import Run, node_name
-from headrace.core.weight_tree import SPARE_PLACES
+from headrace.core.settings.run import Run, node_name
+from headrace.core.stored.records import Phase
+from headrace.core.transfer.weight_tree import SPARE_PLACES
 from headrace.follower.mailbox import Delivery, Postbox
 from headrace.follower.member import PLACES, TreeMember
 from headrace.ledger.source import Source, has_successor

@@ -15,11 +15,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from headrace.core.archive import PART_SEGMENTS, Generation
 from headrace.core.columns import Bytes
-from headrace.core.config import MB, LedgerSettings
 from headrace.core.host import Host
-from headrace.core.records import ArchiveRef, FileRef
+from headrace.core.settings.config import MB, LedgerSettings
+from headrace.core.stored.archive import PART_SEGMENTS, Generation
+from headrace.core.stored.records import ArchiveRef, FileRef
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import NameArchive
 from headrace.storage.blobs import BlobStore

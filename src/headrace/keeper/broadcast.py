@@ -33,8 +33,8 @@ from headrace.core.messages.assignment import (
     SampleOrders,
 )
 from headrace.core.messages.rows import RowSummary
-from headrace.core.metrics import StagerMetrics
-from headrace.core.records import Phase
+from headrace.core.monitoring.metrics import StagerMetrics
+from headrace.core.stored.records import Phase
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
 from headrace.keeper.log_writer import LogWriter

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
-from headrace.core.chunks import MAX_FILE_BYTES, Share
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Collect, Hello, Message, Snapshot, Stored, WantSnapshot
+from headrace.core.transfer.chunks import MAX_FILE_BYTES, Share
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.recovery.checkpoint import CheckpointEvent, Collected, Described, DonorLost
 from headrace.protocol.recovery.schedule_events import AskDonors

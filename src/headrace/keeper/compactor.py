@@ -18,10 +18,10 @@ from contextlib import suppress
 
 import msgspec
 
-from headrace.core.archive import Generation
-from headrace.core.privacy import SAFE_PATH
-from headrace.core.records import CommitPointer
-from headrace.core.run import Run
+from headrace.core.settings.privacy import SAFE_PATH
+from headrace.core.settings.run import Run
+from headrace.core.stored.archive import Generation
+from headrace.core.stored.records import CommitPointer
 from headrace.storage.etcd.process import DIE_WITH_PARENT
 from headrace.transport.host import RealHost
 

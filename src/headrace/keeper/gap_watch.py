@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from headrace.core.host import Host
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.round.coordinator import Coordinator, CoordinatorPhase
 from headrace.protocol.round.gaps import RECOVERY, SWAP, GapCause, LongGaps, find_cause

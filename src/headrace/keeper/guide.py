@@ -5,7 +5,7 @@ from random import Random
 from headrace.core.host import Link, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import Answer, ReportScores, Status, Unavailable, WantDonor
-from headrace.core.records import Scored
+from headrace.core.stored.records import Scored
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import Append, FileSegment, KeepForScorer
 from headrace.protocol.round.coordinator import Coordinator

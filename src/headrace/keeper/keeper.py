@@ -4,7 +4,6 @@ import logging
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Ask,
@@ -26,7 +25,8 @@ from headrace.core.messages import (
     WantFile,
     WantTrace,
 )
-from headrace.core.records import CommitPointer, EarlierRun, Phase
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import CommitPointer, EarlierRun, Phase
 from headrace.keeper.knocking import JoinForwarder, Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner

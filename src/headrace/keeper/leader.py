@@ -10,10 +10,6 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 
-from headrace.core.checkpoints import ROOM_FOR_A_COMMIT
-from headrace.core.config import Config
-from headrace.core.ensemble import members_in_answer
-from headrace.core.files import transfer_time_s
 from headrace.core.host import AwakeClock, Host, Link, Receiver, T
 from headrace.core.messages import (
     Answer,
@@ -30,9 +26,13 @@ from headrace.core.messages import (
     WantTrace,
 )
 from headrace.core.messages.assignment import FORGOTTEN
-from headrace.core.records import Phase, Version
-from headrace.core.retraining import awaits_retrain
-from headrace.core.trace import Recorder
+from headrace.core.monitoring.trace import Recorder
+from headrace.core.settings.config import Config
+from headrace.core.settings.ensemble import members_in_answer
+from headrace.core.settings.retraining import awaits_retrain
+from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
+from headrace.core.stored.records import Phase, Version
+from headrace.core.transfer.files import transfer_time_s
 from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks

@@ -6,8 +6,8 @@ from functools import partial
 
 import numpy as np
 
-from headrace.core.config import TrainingSettings
 from headrace.core.host import Host
+from headrace.core.settings.config import TrainingSettings
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Notice, Then
 from headrace.protocol.log.commit_log import CommitLog

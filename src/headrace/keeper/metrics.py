@@ -1,8 +1,8 @@
 """What the leader gathers for people to look at: the metrics history, the status, and traces of rounds.
 
-Nothing is decided by any of it. The history (`core/metrics.py`) is brought up to date on the leader's tick,
-from what the commit log has taken since the last, so a round does no work for it. A watcher's question costs
-one encoding of the history.
+Nothing is decided by any of it. The history (`core/monitoring/metrics.py`) is brought up to date on the
+leader's tick, from what the commit log has taken since the last, so a round does no work for it. A watcher's
+question costs one encoding of the history.
 """
 
 import math
@@ -13,12 +13,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from headrace.core import migrations
-from headrace.core.checkpoints import describe_checkpoints
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver, new_id
 from headrace.core.messages import Trace, Unavailable, WantTrace
-from headrace.core.metrics import (
+from headrace.core.monitoring.metrics import (
     ACTIVITIES,
     Activity,
     CurrentState,
@@ -30,7 +28,10 @@ from headrace.core.metrics import (
     Period,
     StagerMetrics,
 )
-from headrace.core.records import (
+from headrace.core.monitoring.trace import Recorder
+from headrace.core.stored import migrations
+from headrace.core.stored.checkpoints import describe_checkpoints
+from headrace.core.stored.records import (
     NOT_BLOCKED,
     Blocked,
     Entry,
@@ -43,7 +44,6 @@ from headrace.core.records import (
     Segment,
     Version,
 )
-from headrace.core.trace import Recorder
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks

@@ -13,12 +13,12 @@ from typing import NamedTuple, TypeVar
 
 from msgspec import MsgspecError, Struct
 
-from headrace.core import migrations
-from headrace.core.archive import Manifest
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
 from headrace.core.messages.assignment import FORGOTTEN
-from headrace.core.records import CommitPointer, Entry, FileRef, Segment, Version, inflate
+from headrace.core.stored import migrations
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.records import CommitPointer, Entry, FileRef, Segment, Version, inflate
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.storage.blobs import BlobStore
 

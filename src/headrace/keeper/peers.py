@@ -6,7 +6,7 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.messages import Heartbeat, Message
-from headrace.core.records import CommitPointer, EarlierRun
+from headrace.core.stored.records import CommitPointer, EarlierRun
 from headrace.protocol.log.peers import (
     HEARTBEAT_S,
     CopiesWanted,

@@ -12,11 +12,11 @@ import logging
 import math
 from collections.abc import Iterable
 
-from headrace.core.checkpoints import in_order_of_going, precious
-from headrace.core.config import MB
-from headrace.core.files import transfer_time_s
 from headrace.core.messages import DiskRoom, DiskSpace
-from headrace.core.records import FileRef, KeptCheckpoint, Phase
+from headrace.core.settings.config import MB
+from headrace.core.stored.checkpoints import in_order_of_going, precious
+from headrace.core.stored.records import FileRef, KeptCheckpoint, Phase
+from headrace.core.transfer.files import transfer_time_s
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.checkpoint_history import FULL_FOR_S
 from headrace.protocol.log.peers import RoomMeasured

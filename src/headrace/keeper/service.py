@@ -14,11 +14,11 @@ from pathlib import Path
 
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
-from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
-from headrace.core.records import CommitPointer, FileRef
-from headrace.core.run import PinnedRun, Run, check_settled, is_held, locked, node_name, settle
+from headrace.core.settings.config import check_keeper_hosts
+from headrace.core.settings.run import PinnedRun, Run, check_settled, is_held, locked, node_name, settle
+from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper

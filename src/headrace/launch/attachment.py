@@ -1,7 +1,7 @@
 """A launcher's side of a run that has no simulation of its own, and is attached to another run's.
 
-It tells that run's feeders where this one is (core/attachments.py), and ends the stream when that one does.
-The two launchers share nothing but the first run's directory.
+It tells that run's feeders where this one is (core/settings/attachments.py), and ends the stream when that
+one does. The two launchers share nothing but the first run's directory.
 """
 
 import os
@@ -16,12 +16,12 @@ import msgspec
 from headrace.client.client import REPLY_S, stop
 from headrace.client.exits import ask_launchers_to_stop, is_being_reopened
 from headrace.client.outcome import RunOutcome, RunState, outcome_of
-from headrace.core import attachments
-from headrace.core.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.run import Run
+from headrace.core.settings import attachments
+from headrace.core.settings.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
 from headrace.launch.starts import simulation_apart

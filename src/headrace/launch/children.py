@@ -10,11 +10,11 @@ from pathlib import Path
 
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import JOINED_VARIABLE
-from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import SAFE_PATH
-from headrace.core.records import FileRef
-from headrace.core.run import Run
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.privacy import SAFE_PATH
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef
 from headrace.launch.supervisor import Child
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")

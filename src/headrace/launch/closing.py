@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from headrace.core.messages import Stop
-from headrace.core.records import TrainOn
+from headrace.core.stored.records import TrainOn
 from headrace.launch.lifecycle_events import EndSimulations, LaunchEffect, LaunchRules
 
 BUSY_TRAINER_S = 30.0  # how long somebody at a terminal is kept waiting for a new version

@@ -16,8 +16,8 @@ from headrace.client.exits import is_stop_asked
 from headrace.client.outcome import RunState
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import hold_stream
 from headrace.launch.lifecycle import Lifecycle, gist

@@ -28,8 +28,8 @@ from enum import IntEnum, auto
 from logging import ERROR, INFO, WARNING
 
 from headrace.core.messages import Stop
-from headrace.core.records import Phase
-from headrace.core.retraining import awaits_retrain
+from headrace.core.settings.retraining import awaits_retrain
+from headrace.core.stored.records import Phase
 from headrace.launch.closing import Closing
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from headrace.core.messages import Stop
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 
 SimulationId = int | None  # a member of an ensemble, or None for a run's only simulation
 

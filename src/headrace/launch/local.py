@@ -15,9 +15,9 @@ from headrace.client.close_detector import phase_on_disk
 from headrace.client.exits import Exits, forget_stop, is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.records import Phase
-from headrace.core.retraining import awaits_retrain
-from headrace.core.run import Run, check_settled
+from headrace.core.settings.retraining import awaits_retrain
+from headrace.core.settings.run import Run, check_settled
+from headrace.core.stored.records import Phase
 from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH

@@ -15,11 +15,11 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from headrace.core.attachments import on_one_stream
-from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask
-from headrace.core.records import Phase
-from headrace.core.retraining import awaits_retrain
+from headrace.core.settings.attachments import on_one_stream
+from headrace.core.settings.memory_budget import ring_bytes
+from headrace.core.settings.retraining import awaits_retrain
+from headrace.core.stored.records import Phase
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import LOOK_EVERY_S, Launcher, live_status, unheard_ranks

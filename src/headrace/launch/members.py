@@ -10,10 +10,10 @@ import contextlib
 import logging
 
 from headrace.client.close_detector import latest_pointer
-from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE, RANKS_FILE
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE, RANKS_FILE
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import complete_members
 from headrace.ledger.reading import read_past, read_saves

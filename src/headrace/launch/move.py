@@ -13,9 +13,9 @@ from pathlib import Path
 import msgspec
 import tomlkit
 
-from headrace.core.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, check_settled, locked
+from headrace.core.settings.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
+from headrace.core.settings.run import Run, check_settled, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark

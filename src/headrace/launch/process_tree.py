@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-JOINING = b"sst-joining"  # as in core/joining.py
+JOINING = b"sst-joining"  # as in core/settings/joining.py
 
 
 class ProcessStat(NamedTuple):
@@ -24,7 +24,7 @@ class ProcessStat(NamedTuple):
     group: int
     started: int  # tells it from a later process with the same id
     cpu_s: float  # with that of the children that it has waited for
-    is_joining: bool  # a bridge whose death would crash the simulation: see core/joining.py
+    is_joining: bool  # a bridge whose death would crash the simulation: see core/settings/joining.py
     is_frozen: bool  # as by SIGSTOP
 
 

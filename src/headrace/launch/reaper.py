@@ -19,11 +19,11 @@ from pyroaring import BitMap
 
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import joined_processes
-from headrace.core.config import SimulationSettings
-from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
-from headrace.core.records import CommitPointer
-from headrace.core.run import Run
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer
 from headrace.launch.process_tree import ProcessStat
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.fold import Summary

@@ -12,8 +12,8 @@ from headrace.client.exits import Exits, ExitsWriter, last_launch
 from headrace.client.outcome import CUT_SHORT
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import ATTEMPT_BITS
-from headrace.core.records import FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef, Phase
 from headrace.launch.lifecycle import gist
 from headrace.launch.starts import StartsWriter, ranks_left_out
 from headrace.ledger.ledger import Ledger

@@ -15,11 +15,11 @@ import msgspec
 import numpy as np
 
 from headrace.client.exits import LAUNCHER_LOCK
-from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.migrations import FORMAT
-from headrace.core.run import Run, check_path, create_secret, is_held, locked
+from headrace.core.settings.config import Config, check_keeper_hosts, parse_config
+from headrace.core.settings.run import Run, check_path, create_secret, is_held, locked
+from headrace.core.stored.migrations import FORMAT
 from headrace.transport.keepers import ask
 from headrace.transport.local import count_ours
 

@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import handed_on, try_to_write
 from headrace.client.outcome import SimulationApart
-from headrace.core.attachments import first_of
 from headrace.core.errors import HeadraceError
-from headrace.core.migrations import former_launch_marks
-from headrace.core.run import Run, locked
+from headrace.core.settings.attachments import first_of
+from headrace.core.settings.run import Run, locked
+from headrace.core.stored.migrations import former_launch_marks
 from headrace.ring.layout import START_VARIABLE
 
 STARTS_FILE, SIMULATION_LOCK = "starts.json", "simulation.lock"

@@ -25,7 +25,7 @@ from typing import NamedTuple
 
 from headrace.client.exits import JOINED_VARIABLE
 from headrace.core.errors import INCOMPLETE
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.launch import parent_death, process_tree
 
 log = logging.getLogger(__name__)

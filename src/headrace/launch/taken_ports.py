@@ -10,7 +10,7 @@ import logging
 import time
 from contextlib import ExitStack
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.move import former_keepers, move_keepers
 from headrace.launch.rundir import DYING_S, free_keepers
 from headrace.storage.etcd.own_network import is_taken

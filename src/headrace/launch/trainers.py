@@ -26,8 +26,8 @@ from headrace.client.training_order import (
     read_relaunch,
 )
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.launch.team import one_trainers_command, team_command, team_size
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
-from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Stalled, Version
+from headrace.core.stored.records import Commit, Decision, Lost, Phase, PhaseChange, Stalled, Version
 from headrace.ledger.facts import Facts
 from headrace.ledger.fold import Summary, different_batches
 from headrace.ledger.history import History

@@ -12,8 +12,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core.records import Offered, Reason
 from headrace.core.samples import PutId
+from headrace.core.stored.records import Offered, Reason
 
 # What a claim says, and what its `value` then is. These numbers and the order of REASONS are in archives.
 USED = 0  # the version

@@ -24,12 +24,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from headrace.core.archive import PART_SEGMENTS, Archive, ArchivePart, Generation, Manifest
 from headrace.core.columns import checksum
-from headrace.core.config import MB, LedgerSettings
 from headrace.core.errors import HeadraceError
-from headrace.core.records import ArchiveRef, CommitPointer, FileRef, SavedMetrics, Segment
-from headrace.core.run import Run
+from headrace.core.settings.config import MB, LedgerSettings
+from headrace.core.settings.run import Run
+from headrace.core.stored.archive import PART_SEGMENTS, Archive, ArchivePart, Generation, Manifest
+from headrace.core.stored.records import ArchiveRef, CommitPointer, FileRef, SavedMetrics, Segment
 from headrace.ledger import claims as says
 from headrace.ledger.claims import COLUMNS, Claims, Column
 from headrace.ledger.decoding import NATIVE

@@ -1,6 +1,6 @@
 """Decodes event batches and receipts into claims, a chunk at a time.
 
-This is most of the work of reading segments. The native decoder (core/_decoder.c) does it without the
+This is most of the work of reading segments. The native decoder (core/native/_decoder.c) does it without the
 interpreter lock, so large chunks are decoded side by side, each on a thread of its own. It is optional:
 Python decodes whatever it leaves. The claims are then the same, and take many times as long.
 """
@@ -14,9 +14,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import msgpack
 
-from headrace.core import records
-from headrace.core.records import Offered
 from headrace.core.samples import MAX_COUNT, PutId, Span
+from headrace.core.stored import records
+from headrace.core.stored.records import Offered
 from headrace.ledger.claims import (
     COLUMNS,
     DOUBTED,
@@ -47,8 +47,8 @@ class NativeRun(NamedTuple):
     said: list[bytes | int]  # for each item: the msgpack of its other rows, or a receipt's samples
 
 
-NATIVE = find_spec("headrace.core._decoder") is not None
-native_decode = import_module("headrace.core._decoder").decode if NATIVE else None
+NATIVE = find_spec("headrace.core.native._decoder") is not None
+native_decode = import_module("headrace.core.native._decoder").decode if NATIVE else None
 
 _CLAIM = struct.Struct("=iiiib7xq")
 _CLAIM_DTYPE = np.dtype([*COLUMNS.items()], align=True)

@@ -24,12 +24,12 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 import numpy as np
 
-from headrace.core import migrations
-from headrace.core.archive import Archive, ArchivePart
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.records import FileRef, Segment, inflate
 from headrace.core.samples import PutId
+from headrace.core.stored import migrations
+from headrace.core.stored.archive import Archive, ArchivePart
+from headrace.core.stored.records import FileRef, Segment, inflate
 from headrace.ledger import step_index
 from headrace.ledger.claims import PUT_WEIGHT, Claims
 from headrace.ledger.fold import Events, Fold, Summary

@@ -13,9 +13,9 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from headrace.core.attachments import Endings, finished_ranks
-from headrace.core.records import Phase, Reason
 from headrace.core.samples import PutId
+from headrace.core.settings.attachments import Endings, finished_ranks
+from headrace.core.stored.records import Phase, Reason
 from headrace.ledger import claims as says
 from headrace.ledger.claims import Claims, Column
 from headrace.ledger.facts import Facts

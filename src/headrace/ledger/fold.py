@@ -19,12 +19,12 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from headrace.core import records
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.migrations import FORMAT, NAMES_SAVES
-from headrace.core.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.core.samples import PutId
+from headrace.core.stored import records
+from headrace.core.stored.migrations import FORMAT, NAMES_SAVES
+from headrace.core.stored.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.ledger.decoding import ClaimsBuilder, Decoded, Packed
 
 CHUNK_BYTES = 4 << 20  # of event batches and receipts, which one thread decodes

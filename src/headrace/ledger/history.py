@@ -11,8 +11,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from headrace.core import records
-from headrace.core.eras import Steps
+from headrace.core.stored import records
+from headrace.core.stored.eras import Steps
 from headrace.ledger.facts import Facts
 from headrace.ledger.fold import Summary
 

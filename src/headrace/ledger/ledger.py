@@ -10,13 +10,13 @@ from typing import Any, Literal, NamedTuple, get_args
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core import records
-from headrace.core.archive import Archive
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase, Reason
-from headrace.core.run import Run
 from headrace.core.samples import Holdout, Permutation, PutId, SampleId
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
+from headrace.core.stored import records
+from headrace.core.stored.archive import Archive
+from headrace.core.stored.records import Phase, Reason
 from headrace.ledger.audit import Violation, audit, longest_block_ms
 from headrace.ledger.facts import EVERY, Facts
 from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange

@@ -9,10 +9,10 @@ import time
 from contextlib import suppress
 from typing import Any
 
-from headrace.core.ensemble import RankStates, describe_members
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.ensemble import RankStates, describe_members
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.reading import is_small, samples_of
 from headrace.ledger.source import Source

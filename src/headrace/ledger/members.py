@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from headrace.core.config import Config
-from headrace.core.ensemble import RankStates, members_by_state
-from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT
+from headrace.core.settings.config import Config
+from headrace.core.settings.ensemble import RankStates, members_by_state
+from headrace.core.stored.records import Reason
 from headrace.ledger.fates import Fate, JudgedSpans
 from headrace.ledger.fold import Incarnation, Summary
 

@@ -20,8 +20,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from headrace.core.records import Offered
 from headrace.core.samples import PutId
+from headrace.core.stored.records import Offered
 from headrace.ledger.claims import COLUMNS, PUT_WEIGHT, Claims, Column
 from headrace.ledger.threads import ReadingThreads
 

@@ -11,15 +11,22 @@ from typing import Any, NamedTuple
 
 from msgspec import MsgspecError
 
-from headrace.core.checkpoints import describe_checkpoints
-from headrace.core.config import MB
-from headrace.core.ensemble import describe_members
-from headrace.core.eras import SampleSave
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import keep_latest
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import CommitPointer, Entry, FileRef, SavedMetrics, Segment, held_out_figures
-from headrace.core.run import Run
+from headrace.core.monitoring.measures import keep_latest
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.settings.config import MB
+from headrace.core.settings.ensemble import describe_members
+from headrace.core.settings.run import Run
+from headrace.core.stored.checkpoints import describe_checkpoints
+from headrace.core.stored.eras import SampleSave
+from headrace.core.stored.records import (
+    CommitPointer,
+    Entry,
+    FileRef,
+    SavedMetrics,
+    Segment,
+    held_out_figures,
+)
 from headrace.ledger.history import Survivors
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states

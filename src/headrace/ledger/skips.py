@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
-from headrace.core.records import Relayed
+from headrace.core.stored.records import Relayed
 from headrace.ledger.fates import OpenRange
 from headrace.ledger.fold import Summary
 

@@ -14,15 +14,16 @@ from typing import TypeVar
 
 import msgspec
 
-from headrace.core import migrations
-from headrace.core.archive import Archive, Manifest
-from headrace.core.attachments import Endings, ended_before
 from headrace.core.columns import Bytes, checksum
-from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Ask, FileChunk, WantFile
-from headrace.core.records import (
+from headrace.core.settings.attachments import Endings, ended_before
+from headrace.core.settings.config import MB
+from headrace.core.settings.run import Run, check_settled, is_held
+from headrace.core.stored import migrations
+from headrace.core.stored.archive import Archive, Manifest
+from headrace.core.stored.records import (
     SEGMENT_START_BYTES,
     Commit,
     CommitPointer,
@@ -35,7 +36,6 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled, is_held
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns

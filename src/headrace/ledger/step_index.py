@@ -13,8 +13,8 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct
 
-from headrace.core.archive import ArchivePart
-from headrace.core.records import FileRef
+from headrace.core.stored.archive import ArchivePart
+from headrace.core.stored.records import FileRef
 
 # While a part's steps are all later than those of the part this far back, the manifest's ranges will do.
 MOST_PARTS_A_STEP = 4

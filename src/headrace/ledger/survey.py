@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from headrace.core.records import Reason
 from headrace.core.samples import Holdout, PutId
+from headrace.core.stored.records import Reason
 from headrace.ledger import claims as says
 from headrace.ledger.claims import Claims, describe_put
 from headrace.ledger.fates import DROPPED, Fate, JudgedSpans, use_survives

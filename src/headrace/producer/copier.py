@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from headrace.core.records import Reason
 from headrace.core.samples import Permutation
+from headrace.core.stored.records import Reason
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, Fields
 from headrace.producer.whole import Whole
 from headrace.ring.writer import RingWriter, WrittenChunk

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from headrace.core.columns import Ragged, parse_schema
-from headrace.core.config import TOOK_SHORT_STRETCHES, Config
+from headrace.core.settings.config import TOOK_SHORT_STRETCHES, Config
 from headrace.producer.gather import SEQUENCES
 from headrace.ring.declaration import Cut, Declaration
 from headrace.ring.writer import RingWriter

@@ -12,14 +12,14 @@ from random import Random
 from types import TracebackType
 from typing import Any, Concatenate, Literal, ParamSpec, Self, TypeVar
 
-from headrace.core.atomics import require_ordering
-from headrace.core.config import SimulationSettings
-from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers, tolerating
-from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
-from headrace.core.run import Run
+from headrace.core.native.atomics import require_ordering
 from headrace.core.samples import MAX_COUNT
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
+from headrace.core.settings.run import Run
 from headrace.producer.budget import Stopwatch, work_done
 from headrace.producer.errands import ERRAND_S, await_errands, start_errand
 from headrace.producer.gather import CHUNK_BYTES
@@ -427,7 +427,7 @@ def _number_in(*variables: str) -> int | None:
 
 
 def _rank_in_run(settings: SimulationSettings, member: int, rank: int) -> int:
-    """The run numbers ranks through all members: see core/ensemble.py."""
+    """The run numbers ranks through all members: see core/settings/ensemble.py."""
     if not (size := settings.ranks_per_member):
         raise HeadraceError(
             "Set simulation.ranks_per_member in run.toml, since only an ensemble has members."

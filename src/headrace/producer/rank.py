@@ -16,12 +16,12 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from headrace.core.columns import Ragged, checksum
-from headrace.core.config import MB, Config
 from headrace.core.extents import aligned
 from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.host import new_id
-from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
+from headrace.core.settings.config import MB, Config
+from headrace.core.stored.records import Reason
 from headrace.producer.budget import BRIEF_S, Stopwatch, TimeBudget
 from headrace.producer.copier import Copier
 from headrace.producer.gather import Fields, read_in_time

@@ -12,9 +12,9 @@ clients/c/src/memory.c does the same.
 import math
 import time
 
-from headrace.core.config import MB, Config
-from headrace.core.memory_budget import LEAST_RING_BYTES, ring_bytes, share_bytes
-from headrace.core.run import Run
+from headrace.core.settings.config import MB, Config
+from headrace.core.settings.memory_budget import LEAST_RING_BYTES, ring_bytes, share_bytes
+from headrace.core.settings.run import Run
 from headrace.ring.endings import bytes_left_behind
 from headrace.ring.handover import Doorbell, list_signs, signed_ring_bytes
 from headrace.ring.holder import held_bytes

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from headrace.core.messages import Message
-from headrace.core.records import Decision, PartialSum
+from headrace.core.stored.records import Decision, PartialSum
 from headrace.core.stretches import Stretches
 
 Buffer = Any

@@ -18,7 +18,8 @@ from pyroaring import BitMap
 
 from headrace.core import messages
 from headrace.core.messages import Assignment, Message, Part, Slice, Status
-from headrace.core.records import (
+from headrace.core.samples import PutId, Span
+from headrace.core.stored.records import (
     CommitPointer,
     FileRef,
     Lost,
@@ -29,7 +30,6 @@ from headrace.core.records import (
     Segment,
     Version,
 )
-from headrace.core.samples import PutId, Span
 from headrace.protocol.replica.batches import between
 from headrace.protocol.round.attempt import MEAN, PARTIAL
 

@@ -15,8 +15,8 @@ from dataclasses import dataclass, field
 from math import inf, nextafter
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Reason
 from headrace.core.samples import Permutation
+from headrace.core.stored.records import Reason
 from headrace.ring import layout as ring
 from headrace.ring.layout import AttachedMarks, ChunkEntry, Entry, PutEntry, RelayedEntry, Ring, TallyEntry
 from headrace.ring.reader import Place, RingReader

@@ -20,9 +20,9 @@ from typing import NamedTuple
 
 import xxhash
 
-from headrace.core.atomics import Words
-from headrace.core.run import Run
+from headrace.core.native.atomics import Words
 from headrace.core.samples import MAX_COUNT
+from headrace.core.settings.run import Run
 from headrace.ring import layout as ring
 from headrace.ring.layout import ENDINGS, Ending
 from headrace.ring.notes import MOST_BYTES, append_line, notes_path

@@ -31,7 +31,7 @@ from functools import lru_cache, partial
 from pathlib import Path
 
 from headrace.core.handlers import raise_if_a_handlers, tolerating
-from headrace.core.run import Run, node_name
+from headrace.core.settings.run import Run, node_name
 from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, PAGE_BYTES, REFUSED
 from headrace.transport.local import same_user
 

@@ -23,7 +23,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from headrace.core.handlers import tolerating
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ring.handover import HELD, Doorbell, list_signs, open_ring, signed_ring_bytes
 
 HOLD_S = 120

@@ -11,9 +11,9 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 import xxhash
 
-from headrace.core import atomics
 from headrace.core.columns import Bytes
-from headrace.core.records import Reason
+from headrace.core.native import atomics
+from headrace.core.stored.records import Reason
 
 MAGIC = int.from_bytes(b"HEADRNG8", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be

@@ -15,8 +15,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from headrace.core.handlers import tolerating
-from headrace.core.records import Started
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Started
 
 MOST_BYTES = 1 << 20  # of a file. One that is full stands for a start of any rank.
 _LINE = re.compile(rb"(\d{1,10}) (\d{1,19})\n")

@@ -8,7 +8,7 @@ import os
 import re
 from pathlib import Path
 
-from headrace.core.records import Stalled
+from headrace.core.stored.records import Stalled
 from headrace.ring.notes import MOST_BYTES, append_line
 
 LIMIT_US = 500_000

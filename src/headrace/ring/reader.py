@@ -8,8 +8,8 @@ from functools import partial
 from itertools import takewhile
 from typing import Any, NamedTuple, Protocol
 
-from headrace.core import atomics
 from headrace.core.columns import Bytes, checksum
+from headrace.core.native import atomics
 from headrace.core.samples import MAX_COUNT
 from headrace.ring import layout as ring
 from headrace.ring.endings import LastWords

@@ -22,7 +22,7 @@ from headrace.core.messages import (
     Status,
     Trace,
 )
-from headrace.core.metrics import StagerMetrics
+from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
 from headrace.stager.row_reports import RowPacker
 from headrace.stager.view import View

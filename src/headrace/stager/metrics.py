@@ -3,8 +3,7 @@
 from collections import defaultdict
 from math import exp
 
-from headrace.core.config import MB
-from headrace.core.metrics import (
+from headrace.core.monitoring.metrics import (
     ACTIVITIES,
     MOST_FAILED_CARDS,
     Activity,
@@ -12,6 +11,7 @@ from headrace.core.metrics import (
     TrainerMetrics,
     TrainerState,
 )
+from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples.batching import Batcher
 from headrace.stager.samples.gate import Gate

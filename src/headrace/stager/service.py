@@ -10,8 +10,8 @@ from typing import Any
 
 from headrace.client.close_detector import CloseDetector
 from headrace.client.exits import ask_to_be_spared
-from headrace.core.privacy import SAFE_PATH, check_parents
-from headrace.core.run import Run, check_settled, node_name, rack_name
+from headrace.core.settings.privacy import SAFE_PATH, check_parents
+from headrace.core.settings.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
 from headrace.storage.sample_files import Folder

@@ -7,10 +7,8 @@ order, and a status of them all goes back. A tick does what needs no event, such
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
 from headrace.core.host import IDLE_AGES, Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
-from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.messages.assignment import RunWeights
 from headrace.core.messages.status import (
@@ -21,8 +19,10 @@ from headrace.core.messages.status import (
     SampleStatus,
     SumStatus,
 )
-from headrace.core.records import Phase
-from headrace.core.undoing import Undone
+from headrace.core.settings.config import Config
+from headrace.core.settings.memory_budget import USUAL_NODE_BYTES
+from headrace.core.stored.records import Phase
+from headrace.core.stored.undoing import Undone
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot

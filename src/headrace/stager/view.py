@@ -8,11 +8,14 @@ from dataclasses import replace
 from functools import reduce
 from weakref import WeakKeyDictionary
 
-from headrace.core.config import Config
-from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import AwakeClock, Host, Link, Memory, Receiver
 from headrace.core.layout import Layout, Member, Routes
-from headrace.core.memory_budget import (
+from headrace.core.messages import Assignment, Hello, Lane
+from headrace.core.messages.assignment import RecoveryOrders
+from headrace.core.messages.testimony import Testimony, Witnesses
+from headrace.core.monitoring.trace import Recorder
+from headrace.core.settings.config import Config
+from headrace.core.settings.memory_budget import (
     USUAL_NODE_BYTES,
     Models,
     batch_copies,
@@ -22,11 +25,8 @@ from headrace.core.memory_budget import (
     headroom,
     shared_bytes,
 )
-from headrace.core.messages import Assignment, Hello, Lane
-from headrace.core.messages.assignment import RecoveryOrders
-from headrace.core.messages.testimony import Testimony, Witnesses
-from headrace.core.records import Phase, run_in
-from headrace.core.trace import Recorder
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Phase, run_in
 from headrace.protocol.replica.session_events import RunFacts
 from headrace.protocol.round.transits import LinkLoad
 

@@ -10,10 +10,10 @@ from collections.abc import Callable, Generator, Iterator
 
 from msgspec import msgpack
 
-from headrace.core import migrations
-from headrace.core.archive import ArchivePart, Manifest
 from headrace.core.host import Host, T
-from headrace.core.records import FileRef
+from headrace.core.stored import migrations
+from headrace.core.stored.archive import ArchivePart, Manifest
+from headrace.core.stored.records import FileRef
 
 SLICE = 256  # files
 RECORD = struct.Struct(">QQQ")  # a file's number, digest and size, whose bytes compare as they do

@@ -9,10 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from headrace.core.chunks import MAX_FILE_BYTES, MOST_CHUNK_BYTES, chunk_at
 from headrace.core.columns import Bytes, checksum
-from headrace.core.fetch import WINDOW, Fetch, Outcome
-from headrace.core.files import Assembly, Download, Standstill, Transfer, send_file, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Collect,
@@ -24,7 +21,10 @@ from headrace.core.messages import (
     WantChunk,
     WantFile,
 )
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.chunks import MAX_FILE_BYTES, MOST_CHUNK_BYTES, chunk_at
+from headrace.core.transfer.fetch import WINDOW, Fetch, Outcome
+from headrace.core.transfer.files import Assembly, Download, Standstill, Transfer, send_file, transfer_time_s
 from headrace.storage.hung_disk import NoWriter, WatchedDisk
 from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 

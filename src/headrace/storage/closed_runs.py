@@ -12,10 +12,10 @@ from contextlib import suppress
 
 import msgspec
 
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.messages.testimony import as_earlier, latest_runs
-from headrace.core.records import CommitPointer, EarlierRun
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.core.stored.records import CommitPointer, EarlierRun
 from headrace.storage.etcd import custody
 
 PREFIX = "headrace-closed-"

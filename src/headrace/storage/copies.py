@@ -11,8 +11,8 @@ import os
 import struct
 from pathlib import Path
 
-from headrace.core.records import CommitPointer
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer
 from headrace.storage.disk import POINTER_FILE, replace_durably
 from headrace.storage.volumes import is_on_another_disk, volume_of
 

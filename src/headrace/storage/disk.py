@@ -30,10 +30,10 @@ import msgspec
 import numpy as np
 import xxhash
 
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.columns import Bytes, checksum
 from headrace.core.messages import DiskSpace
-from headrace.core.records import CommitPointer, FileRef
+from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.storage.interfaces import LedgerKind, Mark, Want
 from headrace.storage.space import NO_ROOM, SpaceGauge, free_bytes, lacked_by_save
 from headrace.transport.host import RealHost

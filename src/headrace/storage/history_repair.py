@@ -6,7 +6,7 @@ One that is lacking is fetched at once. The others are read through in turn, whi
 import logging
 
 from headrace.core.host import Host
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import Disk, PeerView
 from headrace.storage.repair import CHECKPOINT_TICK_S, SCRUB_BYTES_PER_S, SCRUB_S

@@ -14,9 +14,9 @@ from dataclasses import dataclass
 from typing import Any, Generic
 
 from headrace.core.columns import Bytes
-from headrace.core.files import transfer_time_s
 from headrace.core.host import Host, T
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.files import transfer_time_s
 from headrace.storage.interfaces import ChunkWriter, Disk
 
 log = logging.getLogger(__name__)

@@ -14,14 +14,14 @@ from typing import TypeVar
 
 import msgspec
 
-from headrace.core import migrations
-from headrace.core.archive import Manifest
-from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.migrations import FORMAT
-from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import SETTLED_FILE, Run, SettledNote, settled_by
+from headrace.core.settings.run import SETTLED_FILE, Run, SettledNote, settled_by
+from headrace.core.stored import migrations
+from headrace.core.stored.archive import Manifest
+from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.core.stored.migrations import FORMAT
+from headrace.core.stored.records import CommitPointer, Phase
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 

@@ -3,10 +3,10 @@
 from collections.abc import Callable, Collection
 from typing import Literal, NamedTuple, Protocol
 
-from headrace.core.archive import Generation
 from headrace.core.columns import Bytes
 from headrace.core.messages import DiskSpace
-from headrace.core.records import CommitPointer, FileRef
+from headrace.core.stored.archive import Generation
+from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.protocol.log.swap import Contents
 
 LedgerKind = Literal["segment", "archive"]

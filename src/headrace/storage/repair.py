@@ -17,9 +17,9 @@ from itertools import chain
 from pyroaring import BitMap
 
 from headrace.core.columns import Bytes
-from headrace.core.config import MB, LedgerSettings
 from headrace.core.host import Host, T
-from headrace.core.records import ArchiveRef, CommitPointer, FileRef, Phase, previous_segment
+from headrace.core.settings.config import MB, LedgerSettings
+from headrace.core.stored.records import ArchiveRef, CommitPointer, FileRef, Phase, previous_segment
 from headrace.storage.archive_files import FileSet, Work, in_slices, named_by, paced, take_listing
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import Disk, Mark, PeerView

@@ -24,11 +24,11 @@ import numpy as np
 
 from headrace.core.bounds import Natural
 from headrace.core.columns import Bytes, Columns, checksum
-from headrace.core.eras import Era, SampleSave, SavePlace
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.past import Label, StandsFor
-from headrace.core.privacy import make_private
-from headrace.core.run import Run
+from headrace.core.settings.privacy import make_private
+from headrace.core.settings.run import Run
+from headrace.core.stored.eras import Era, SampleSave, SavePlace
 from headrace.storage.space import PatientFile
 from headrace.storage.volumes import is_on_volume, volume_of
 

@@ -23,12 +23,12 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from headrace.core import migrations
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers
-from headrace.core.hashing import hash_arrays
 from headrace.core.messages.trainers import WeightsKind
+from headrace.core.native.hashing import hash_arrays
+from headrace.core.stored import migrations
 
 METADATA_KEY = "headrace"
 CHECK_DIGITS = len(str(1 << 64))

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from headrace.core.messages import DiskSpace
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.storage.interfaces import Want
 
 NO_ROOM = errno.ENOSPC, errno.EDQUOT

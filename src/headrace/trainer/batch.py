@@ -12,10 +12,10 @@ import torch
 from numpy.typing import NDArray
 
 from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, parse_attributes, parse_schema
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
+from headrace.core.settings.config import Config
 from headrace.protocol.replica.batches import between
 from headrace.ring.declaration import MATCHED, TARGET
 from headrace.trainer.loop.attributes import guarded

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.core.columns import Bytes, checksum
-from headrace.core.hashing import hash_arrays
+from headrace.core.native.hashing import hash_arrays
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
 from headrace.trainer.gradients.gradients import Gradients

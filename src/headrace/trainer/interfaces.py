@@ -5,12 +5,12 @@ from typing import Any, NoReturn, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
-from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
+from headrace.core.transfer.chunks import Share
 
 
 class StateChanged(HeadraceError):

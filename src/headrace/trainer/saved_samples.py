@@ -12,12 +12,12 @@ import numpy as np
 import torch
 
 from headrace.core.columns import LENGTH, Bytes, Columns, parse_schema
-from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches, without
 from headrace.core.errors import HeadraceError
-from headrace.core.meanings import Meanings, is_unstated
 from headrace.core.messages.past import Label
-from headrace.core.run import Run
 from headrace.core.samples import Permutation, SampleId, SampleSet
+from headrace.core.settings.run import Run
+from headrace.core.stored.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches, without
+from headrace.core.stored.meanings import Meanings, is_unstated
 from headrace.ledger.reading import read_saves
 from headrace.ledger.source import Source, await_keepers
 from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in

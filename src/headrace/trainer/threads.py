@@ -6,7 +6,7 @@ from itertools import accumulate
 from typing import TypeVar
 
 from headrace.core.columns import Bytes
-from headrace.core.hashing import usable_threads
+from headrace.core.native.hashing import usable_threads
 
 BYTES_PER_THREAD = 8 << 20  # for less, threads cost more than they save
 PartT = TypeVar("PartT")

@@ -12,7 +12,7 @@ import numpy as np
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import Message
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport import sockets
 from headrace.transport.frames import BadFrame, Inbox, Outbox
 from headrace.transport.handshake import Handshake, Refused

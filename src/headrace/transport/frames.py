@@ -16,10 +16,10 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from headrace.core import hashing
 from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
 from headrace.core.messages import Cargo, Message, all_messages
+from headrace.core.native import hashing
 from headrace.transport.machine import RAM_BYTES
 from headrace.transport.tls import Stream
 

@@ -1,7 +1,8 @@
 """The gate, which keeps strangers from the ports that PyTorch and ADIOS2's SST open.
 
-Neither library asks a caller for a secret, and neither can be given a socket. So core/_gate.c stands between
-them and the C library. A process of ours puts it there itself, and any other program gets it by LD_PRELOAD.
+Neither library asks a caller for a secret, and neither can be given a socket. So core/native/_gate.c stands
+between them and the C library. A process of ours puts it there itself, and any other program gets it by
+LD_PRELOAD.
 """
 
 import ctypes
@@ -15,7 +16,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 OPEN_VARIABLE = "HEADRACE_OPEN_PORTS"  # with 1, the user says that nobody else can reach the node
 KEY_VARIABLE = "HEADRACE_GATE_KEY"
@@ -83,7 +84,7 @@ def may_be_open() -> bool:
 def _library() -> Path | None:
     if may_be_open():
         return None
-    if not (spec := find_spec("headrace.core._gate")) or not spec.origin:
+    if not (spec := find_spec("headrace.core.native._gate")) or not spec.origin:
         raise HeadraceError(
             f"Others could reach this program's ports: install Headrace again with a C compiler {UNLESS}."
         )

@@ -9,7 +9,7 @@ from random import Random
 
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import OwnCards
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.cards import Cards
 from headrace.transport.detours import Detours
 from headrace.transport.link import LinkContext, SocketLink

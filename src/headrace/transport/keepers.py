@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Answer, Message, Unavailable
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import Refused
 

@@ -12,7 +12,7 @@ import socket
 from collections.abc import Callable, Iterator
 from weakref import WeakSet
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.owners import held_by_others
 
 SEATS = 256  # and so the most trainers on a node

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, node_name
+from headrace.core.settings.run import Run, node_name
 from headrace.transport import local, sockets
 
 SECONDS_BEHIND, SECONDS_AHEAD = 1, 2  # of the spare names that are held, since callers and timers can be late

@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport import local
 from headrace.transport.tls import Stream
 

@@ -18,9 +18,9 @@ from itertools import permutations
 from typing import Any, Protocol
 
 from headrace.core.columns import Bytes
-from headrace.core.config import MOST_CARDS
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import AddStripe, Message, WantStripes
+from headrace.core.settings.config import MOST_CARDS
 from headrace.transport.cards import Cards, NetworkPath
 from headrace.transport.link_threads import LinkThreads
 from headrace.transport.logs import log

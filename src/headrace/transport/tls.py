@@ -7,7 +7,7 @@ import threading
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 # How much is encrypted, or read from the kernel, at a time. A busy link keeps buffers of about this size.
 CHUNK_BYTES = 64 << 10

@@ -7,8 +7,8 @@ trainers starve point upstream of them, and drops while they are busy point at w
 import math
 from statistics import median
 
-from headrace.core.config import MB
-from headrace.core.records import Reason
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import Reason
 from headrace.watch.situation import Finding, Situation, plural
 
 NOTICEABLE = 0.02  # of the samples offered

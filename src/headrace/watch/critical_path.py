@@ -7,7 +7,7 @@ first and the last process to reach it, as the median over the rounds.
 from collections import Counter, defaultdict
 from statistics import median
 
-from headrace.core.trace import Event
+from headrace.core.monitoring.trace import Event
 from headrace.watch.timeline import Process, Recording
 
 NEXT_ROUND = {"Begin", "forward"}  # they end the round before their own

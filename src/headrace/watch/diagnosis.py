@@ -9,10 +9,10 @@ from statistics import median
 from typing import Any, Literal
 
 from headrace.client.exits import Exits
-from headrace.core.checkpoints import ROOM_FOR_A_COMMIT
-from headrace.core.eras import describe_forgotten
-from headrace.core.records import Reason
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
+from headrace.core.stored.eras import describe_forgotten
+from headrace.core.stored.records import Reason
 from headrace.protocol.run.drain import LAST_SAMPLES
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging

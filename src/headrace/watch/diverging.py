@@ -1,12 +1,12 @@
-"""What the views say of a training that diverges (core/divergence.py), and of the way back."""
+"""What the views say of a training that diverges (core/monitoring/divergence.py), and of the way back."""
 
 import shlex
 from pathlib import Path
 from typing import Any
 
-from headrace.core.checkpoints import is_undone
-from headrace.core.metrics import MetricsHistory
-from headrace.core.records import CommitPointer, Reason
+from headrace.core.monitoring.metrics import MetricsHistory
+from headrace.core.stored.checkpoints import is_undone
+from headrace.core.stored.records import CommitPointer, Reason
 from headrace.watch.situation import Finding
 
 

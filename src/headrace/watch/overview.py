@@ -17,9 +17,9 @@ from headrace.client.exits import Exits
 from headrace.client.outcome import QUEUE_AGE_S, outcome_of
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.metrics import Coverage, MetricsHistory
-from headrace.core.records import CommitPointer, FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.monitoring.metrics import Coverage, MetricsHistory
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import CommitPointer, FileRef, Phase
 from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, ask_own, pointers_on_disk

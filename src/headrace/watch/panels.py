@@ -5,8 +5,7 @@ from collections import Counter, defaultdict
 from statistics import fmean
 from typing import Any
 
-from headrace.core.config import Config
-from headrace.core.metrics import (
+from headrace.core.monitoring.metrics import (
     ACTIVITIES,
     Blocks,
     Coverage,
@@ -17,6 +16,7 @@ from headrace.core.metrics import (
     TrainerMetrics,
     UpdateRate,
 )
+from headrace.core.settings.config import Config
 
 Cell = dict[str, Any]
 

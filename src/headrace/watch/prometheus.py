@@ -6,7 +6,7 @@ from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from headrace.watch.overview import Overview
 
 LEVELS = ("ok", "waiting", "warning", "critical")

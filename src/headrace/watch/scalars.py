@@ -9,7 +9,7 @@ from statistics import fmean
 
 from headrace.core.drafts import draft_in, publish
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.ledger.ledger import Ledger
 from headrace.watch.overview import Overview, Watcher
 

@@ -7,11 +7,11 @@ from typing import Any
 
 from headrace.client.client import status_of
 from headrace.client.close_detector import last_close
-from headrace.core.attachments import on_one_stream
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.records import FileRef
-from headrace.core.run import Run
+from headrace.core.settings.attachments import on_one_stream
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef
 from headrace.ledger.source import ask_own
 
 REPLY_S = 0.5

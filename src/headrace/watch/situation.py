@@ -5,9 +5,9 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 from headrace.client.exits import Exits
-from headrace.core.config import Config
-from headrace.core.metrics import ACTIVITIES, CurrentState, SinceOpened
-from headrace.core.records import Reason
+from headrace.core.monitoring.metrics import ACTIVITIES, CurrentState, SinceOpened
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Reason
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.panels import Cell
 

@@ -11,8 +11,8 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from headrace.core.eras import describe_steps
-from headrace.core.records import RECENT_SCORES
+from headrace.core.stored.eras import describe_steps
+from headrace.core.stored.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
 

@@ -12,8 +12,8 @@ import msgspec
 from headrace.core.drafts import replacing
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Trace, Unavailable, WantTrace
-from headrace.core.run import Run
-from headrace.core.trace import Event, Timeline
+from headrace.core.monitoring.trace import Event, Timeline
+from headrace.core.settings.run import Run
 from headrace.ledger.source import ask_own
 from headrace.transport.blocking import Connection
 

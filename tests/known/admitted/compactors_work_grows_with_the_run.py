@@ -3,7 +3,7 @@
 Promised: the ledger's upkeep does not grow with the length of the run.
 Happens: one empty segment is compacted onto an hour's 1,600 parts, and onto a day's 38,000. The second writes over
 twenty times as many bytes. With `control` both have an hour's parts.
-Cause: `Manifest.parts` (core/archive.py) is one flat list, in one file.
+Cause: `Manifest.parts` (core/stored/archive.py) is one flat list, in one file.
 """
 
 import sys
@@ -13,9 +13,9 @@ import _tools as tools
 import msgspec
 from msgspec.structs import replace
 
-from headrace.core.archive import Archive, Manifest
-from headrace.core.config import LedgerSettings
-from headrace.core.records import CommitPointer, FileRef, Segment
+from headrace.core.settings.config import LedgerSettings
+from headrace.core.stored.archive import Archive, Manifest
+from headrace.core.stored.records import CommitPointer, FileRef, Segment
 from headrace.ledger.compaction import compact
 
 HOUR, DAY = 1600, 1600 if "control" in sys.argv else 38_000

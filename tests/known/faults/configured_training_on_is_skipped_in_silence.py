@@ -12,7 +12,7 @@ from _rig import CONTROL, main
 
 
 def check(top):
-    from headrace.core.records import TrainOn
+    from headrace.core.stored.records import TrainOn
     from headrace.protocol.log.log_state import FinalAttendance
     from tests.protocol.script import story
 

@@ -11,7 +11,7 @@ Cause: `Crowds.leaves_out` (producer/turns.py) goes by a put's place in its step
 import numpy as np
 from _rig import CONTROL, main
 
-from headrace.core.records import Dropped, Reason
+from headrace.core.stored.records import Dropped, Reason
 
 
 def check(top):

@@ -10,7 +10,7 @@ Cause: a rank has a holder before its close only where a launcher would end it (
 
 from _rig import CONTROL, main
 
-from headrace.core.records import Started
+from headrace.core.stored.records import Started
 
 RANK = f"""
 import os, sys, numpy as np

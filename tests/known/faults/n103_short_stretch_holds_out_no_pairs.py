@@ -12,8 +12,8 @@ from _rig import CONTROL, main
 
 
 def check(top):
-    from headrace.core.config import Config, TrainingSettings
     from headrace.core.samples import Holdout, PutId
+    from headrace.core.settings.config import Config, TrainingSettings
 
     training = TrainingSettings(
         held_out_share=0.1, held_out_steps=20 if CONTROL else 1, held_out_draw="lattice"

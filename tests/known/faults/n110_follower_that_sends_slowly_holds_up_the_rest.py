@@ -5,7 +5,7 @@ Promise: one slow follower does not hold up the others.
 What happens, in the simulator: the first of twelve followers has a thin outbound link. In the control it is thin both
 ways, which is the worse fault.
 
-Cause: a parent finds a child slow only by what that child receives (core/weight_tree.py).
+Cause: a parent finds a child slow only by what that child receives (core/transfer/weight_tree.py).
 """
 
 from _rig import CONTROL, main

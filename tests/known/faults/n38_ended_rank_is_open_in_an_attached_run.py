@@ -14,7 +14,7 @@ import signal
 from _rig import CONTROL, TRAIN, main, python, status, until
 
 import headrace
-from headrace.core.attachments import wanting_samples
+from headrace.core.settings.attachments import wanting_samples
 
 SIMULATION = """
 import itertools, pathlib, sys, time, numpy as np, headrace

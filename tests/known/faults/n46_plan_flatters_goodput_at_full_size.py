@@ -12,7 +12,7 @@ from _rig import CONTROL, main
 
 from headrace.cli.plan import predict
 from headrace.cli.plan_round import Job, Network
-from headrace.core.config import Config
+from headrace.core.settings.config import Config
 
 NODES, PARAMETERS, MEASURED_MB_S = (512, 10**6, 4.18) if CONTROL else (508, 10**7, 1.03)
 MOST_ERROR = 0.2  # the model is within this of every other run on separate machines

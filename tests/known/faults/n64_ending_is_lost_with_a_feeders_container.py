@@ -14,7 +14,7 @@ import sys
 import numpy as np
 from _rig import CONTROL, CannotTell, main, start
 
-from headrace.core.records import Ended, Started
+from headrace.core.stored.records import Ended, Started
 from headrace.ring.endings import endings_of_node
 
 HANG = "import time, headrace.feeder.note_taker as notes; notes.leave_ending = lambda *_: time.sleep(600)\n"

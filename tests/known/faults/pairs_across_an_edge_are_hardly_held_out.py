@@ -12,8 +12,8 @@ from _rig import CONTROL, main
 
 
 def check(top):
-    from headrace.core.config import Config, TrainingSettings
     from headrace.core.samples import Holdout, PutId
+    from headrace.core.settings.config import Config, TrainingSettings
 
     holdout = Holdout(Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=10)))
     puts = [PutId(0, 1, step, "pairs", 1) for step in range(99 + CONTROL, 100_001, 100)]

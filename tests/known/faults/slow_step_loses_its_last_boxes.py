@@ -13,7 +13,7 @@ from random import Random
 import numpy as np
 from _rig import CONTROL, main
 
-from headrace.core.config import Config
+from headrace.core.settings.config import Config
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
 from headrace.ring.declaration import declare

@@ -13,7 +13,7 @@ import sys
 
 from _rig import CONTROL, command, launch, main, must, status, until
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 
 def check(top):

@@ -8,7 +8,7 @@ The cause: `Election._is_time_to_bid` takes recurring delays for a lossy network
 import sys
 
 from headrace.core.messages import Heartbeat
-from headrace.core.records import CommitPointer
+from headrace.core.stored.records import CommitPointer
 from headrace.protocol.log.election import Election, KeeperTicked
 from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers
 from headrace.protocol.log.swap import ReadStore

@@ -9,7 +9,7 @@ The cause: the commit pointer lists only the latest eight terms.
 import sys
 
 from headrace.core.messages.testimony import Testimony
-from headrace.core.records import MARKS, MOST_TERM_STARTS, TermStart
+from headrace.core.stored.records import MARKS, MOST_TERM_STARTS, TermStart
 
 later = [TermStart(mark, 300 + mark, 30 + mark) for mark in range(3, 11 - ("control" in sys.argv))]
 terms = (TermStart(1, -1, 0), TermStart(2, 100, 10), *later)[-MOST_TERM_STARTS:]

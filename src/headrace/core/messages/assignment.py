@@ -3,11 +3,19 @@
 from msgspec import Struct
 
 from headrace.core.bounds import Amount, Natural, Seconds
-from headrace.core.eras import Past
 from headrace.core.messages.base import Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
-from headrace.core.records import Decision, EarlierRun, FileRef, FirstWeights, Phase, Retraining, TermStart
+from headrace.core.stored.eras import Past
+from headrace.core.stored.records import (
+    Decision,
+    EarlierRun,
+    FileRef,
+    FirstWeights,
+    Phase,
+    Retraining,
+    TermStart,
+)
 
 ATTEMPT_BITS = 36  # an attempt's number is its keeper's term, followed by a count of this many bits
 FORGOTTEN = -1  # in place of a verdict: only the ledger can still say whether that gradient is in a version

@@ -1,9 +1,9 @@
 """The messages for catching up: the updates that a stager missed, or a snapshot of a whole replica."""
 
 from headrace.core.bounds import Name, Natural
-from headrace.core.chunks import WHOLE, Share
 from headrace.core.messages.base import Cargo, Message
-from headrace.core.records import Decision, FileRef
+from headrace.core.stored.records import Decision, FileRef
+from headrace.core.transfer.chunks import WHOLE, Share
 
 
 class WantUpdates(Message):

@@ -1,15 +1,15 @@
-"""The messages of followers, which read a run's weights and have no part in it: see core/weight_tree.py."""
+"""The messages of followers, which only read a run's weights: see core/transfer/weight_tree.py."""
 
 from typing import Annotated, Literal
 
 from msgspec import Meta
 
 from headrace.core.bounds import Int31, Name, Natural
-from headrace.core.measures import Means
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
 from headrace.core.messages.trainers import BatchRef, WeightsKind
-from headrace.core.records import FileRef
+from headrace.core.monitoring.measures import Means
+from headrace.core.stored.records import FileRef
 
 MOST_AVOIDED = 8
 MOST_SCORED = 4  # checkpoints that are held for one follower, beside the one on its way there

@@ -5,11 +5,11 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from headrace.core.bounds import Name, Natural, Seconds
-from headrace.core.chunks import MOST_SHARES
 from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.records import CommitPointer, FileRef, TrainOn
+from headrace.core.stored.records import CommitPointer, FileRef, TrainOn
+from headrace.core.transfer.chunks import MOST_SHARES
 
 
 class LeaderReach(Struct, array_like=True, frozen=True):

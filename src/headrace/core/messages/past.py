@@ -3,9 +3,9 @@
 from msgspec import Struct
 
 from headrace.core.bounds import Amount, Chance, Int31, Natural
-from headrace.core.eras import Use
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
+from headrace.core.stored.eras import Use
 
 # For each use, by era: how many of the era's samples a draw stands for. See stager/samples/reservoir.py.
 StandsFor = tuple[dict[Natural, Amount], dict[Natural, Amount]]

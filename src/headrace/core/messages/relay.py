@@ -1,11 +1,11 @@
-"""The messages of the feeders' relay tree, whose root is the leader. `core/relay.py` says how it forms."""
+"""The messages of the feeders' relay tree, whose root is the leader: see core/transfer/relay.py."""
 
 from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Reading
 from headrace.core.messages.base import Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.records import EventBatch, Phase
+from headrace.core.stored.records import EventBatch, Phase
 
 
 class FeederJoin(Message):

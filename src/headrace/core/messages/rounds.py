@@ -4,8 +4,8 @@ from headrace.core.bounds import Natural, Reading, Weight
 from headrace.core.layout import Layout, Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.metrics import StagerMetrics
-from headrace.core.records import EventBatch
+from headrace.core.monitoring.metrics import StagerMetrics
+from headrace.core.stored.records import EventBatch
 
 
 class StagerJoin(Message):

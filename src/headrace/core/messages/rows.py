@@ -7,7 +7,7 @@ from msgspec import DecodeError, Struct, msgpack
 from headrace.core.messages.base import Message
 from headrace.core.messages.rounds import EventBatches
 from headrace.core.messages.status import Announcement, GradientStatus, Status
-from headrace.core.records import PartialSum
+from headrace.core.stored.records import PartialSum
 
 _decode = msgpack.Decoder(list[Status]).decode
 

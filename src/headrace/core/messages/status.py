@@ -5,7 +5,7 @@ from msgspec import Struct, field
 from headrace.core.bounds import Amount, Balance, Int31, Name, Natural, Seconds
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Message
-from headrace.core.records import FirstWeights, PartialSum
+from headrace.core.stored.records import FirstWeights, PartialSum
 
 
 class Absent(Struct, array_like=True):

@@ -18,7 +18,7 @@ from msgspec import Struct, msgpack
 
 from headrace.core.bounds import Name
 from headrace.core.columns import checksum
-from headrace.core.records import MARKS, CommitPointer, EarlierRun, TermStart, run_in
+from headrace.core.stored.records import MARKS, CommitPointer, EarlierRun, TermStart, run_in
 
 Extent = tuple[int, int, int, int]  # each of these only ever grows
 NAMES = "commit", "version", "ledger segment", "term"

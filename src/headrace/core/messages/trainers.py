@@ -5,13 +5,13 @@ from typing import Literal
 from msgspec import Struct
 
 from headrace.core.bounds import Name, Natural, Seconds, Weight
-from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Means, Measures
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.records import Decision, FileRef, FirstWeights
+from headrace.core.monitoring.measures import Means, Measures
 from headrace.core.samples import Span
+from headrace.core.stored.records import Decision, FileRef, FirstWeights
+from headrace.core.transfer.chunks import Share
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
 

@@ -1,8 +1,8 @@
 """Admission control: the leader's side of the feeders, and the keep rate that sheds overload at its source.
 
-The leader is the root of the feeders' relay tree (`core/relay.py`). Their reports and event batches come up
-it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers' memory
-allows (`Throttle`), and what training could use within a few steps (horizon.py).
+The leader is the root of the feeders' relay tree (`core/transfer/relay.py`). Their reports and event batches
+come up it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers'
+memory allows (`Throttle`), and what training could use within a few steps (horizon.py).
 """
 
 import logging
@@ -15,12 +15,12 @@ from typing import NamedTuple
 import msgspec
 
 from headrace.core.bounds import MAX_AMOUNT
-from headrace.core.config import MB, Config
 from headrace.core.host import Host
 from headrace.core.messages import FeederAssignment, FeederReport, Status, Stocking
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Joined, Lost, Phase
-from headrace.core.relay import Children
+from headrace.core.settings.config import MB, Config
+from headrace.core.stored.records import Joined, Lost, Phase
+from headrace.core.transfer.relay import Children
 from headrace.keeper.flow import balance
 from headrace.keeper.flow.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter

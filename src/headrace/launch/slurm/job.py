@@ -40,8 +40,8 @@ from headrace.client.exits import (
 from headrace.client.training_order import orders_kept_if_refused
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.records import Phase
-from headrace.core.run import Run, check_settled
+from headrace.core.settings.run import Run, check_settled
+from headrace.core.stored.records import Phase
 from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.launcher import live_status
 from headrace.launch.lifecycle import dead_end
 from headrace.launch.slurm.allocation import Allocation

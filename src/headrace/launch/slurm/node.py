@@ -18,8 +18,8 @@ import msgspec
 
 from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
-from headrace.core.records import FileRef, Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef, Phase
 from headrace.launch.children import ChildFactory
 from headrace.launch.reaper import reap
 from headrace.launch.record import phase_since

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.launch.launcher import Shell
 from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId

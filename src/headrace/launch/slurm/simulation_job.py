@@ -17,11 +17,11 @@ from pathlib import Path
 from typing import Any
 
 from headrace.client.exits import is_stop_asked, last_launch
-from headrace.core.attachments import wanting_samples
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
-from headrace.core.run import Run, check_settled, is_held
+from headrace.core.settings.attachments import wanting_samples
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run, check_settled, is_held
+from headrace.core.stored.records import Phase
 from headrace.launch.closing import UNLED_S
 from headrace.launch.launcher import live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage, Lifecycle, gist

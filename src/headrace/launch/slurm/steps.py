@@ -17,10 +17,10 @@ from pathlib import Path
 import msgspec
 
 from headrace.client.close_detector import latest_pointer
-from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import SAFE_PATH
-from headrace.core.run import Run
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.privacy import SAFE_PATH
+from headrace.core.settings.run import Run
 from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished

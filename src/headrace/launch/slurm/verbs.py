@@ -17,7 +17,7 @@ from typer import Argument, Exit, Option
 from typer.core import TyperCommand
 
 from headrace.core.errors import HeadraceError
-from headrace.core.privacy import drop_safe_path
+from headrace.core.settings.privacy import drop_safe_path
 from headrace.transport.logs import start_logging
 
 SCRIPT_FILE = "job.sbatch"

@@ -11,10 +11,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from headrace.core.drafts import draft_in, publish
-from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
 from headrace.core.samples import Permutation
+from headrace.core.settings.run import Run
+from headrace.core.stored.eras import describe_steps
 from headrace.ledger.export.tables import COLUMNS, SpanTable, Table
 from headrace.ledger.fates import ANY_RANK, JudgedSpans
 from headrace.ledger.ledger import Ledger

@@ -15,11 +15,11 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from headrace.core.checkpoints import in_order_of_going, is_for_going_back, precious
-from headrace.core.config import MB, TrainingSettings
-from headrace.core.measures import keep_latest
 from headrace.core.messages import DiskRoom
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
+from headrace.core.monitoring.measures import keep_latest
+from headrace.core.settings.config import MB, TrainingSettings
+from headrace.core.stored.checkpoints import in_order_of_going, is_for_going_back, precious
+from headrace.core.stored.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
 from headrace.protocol.effects import Notice
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list

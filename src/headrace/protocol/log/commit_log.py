@@ -21,11 +21,11 @@ from itertools import islice
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from headrace.core import migrations
 from headrace.core.columns import checksum
-from headrace.core.config import TrainingSettings
 from headrace.core.layout import Layout
-from headrace.core.records import (
+from headrace.core.settings.config import TrainingSettings
+from headrace.core.stored import migrations
+from headrace.core.stored.records import (
     MARKS,
     MOST_TERM_STARTS,
     Commit,

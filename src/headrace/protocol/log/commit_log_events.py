@@ -4,7 +4,15 @@ from dataclasses import dataclass
 
 from headrace.core.layout import Layout
 from headrace.core.messages import DiskRoom
-from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
+from headrace.core.stored.records import (
+    ArchiveRef,
+    CommitPointer,
+    Entry,
+    EventBatch,
+    FileRef,
+    TrainOn,
+    Version,
+)
 from headrace.protocol.effects import FileReceipts, Notice, Then
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded

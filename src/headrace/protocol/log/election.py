@@ -31,10 +31,10 @@ from enum import Enum, auto
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from headrace.core import migrations
-from headrace.core.files import transfer_time_s
 from headrace.core.messages import LeaderReach
-from headrace.core.records import CommitPointer, Phase
+from headrace.core.stored import migrations
+from headrace.core.stored.records import CommitPointer, Phase
+from headrace.core.transfer.files import transfer_time_s
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.callers import Callers
 from headrace.protocol.log.peers import USUAL_DELAY_S, Advertise, Learn, Peers

@@ -14,13 +14,13 @@ from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.core import migrations
-from headrace.core.ensemble import RankStates
-from headrace.core.eras import Recollection, SampleSave
 from headrace.core.layout import Layout
-from headrace.core.measures import keep_latest
 from headrace.core.messages.assignment import FORGOTTEN
-from headrace.core.records import (
+from headrace.core.monitoring.measures import keep_latest
+from headrace.core.settings.ensemble import RankStates
+from headrace.core.stored import migrations
+from headrace.core.stored.eras import Recollection, SampleSave
+from headrace.core.stored.records import (
     RECENT_SCORES,
     Commit,
     Entry,
@@ -39,7 +39,7 @@ from headrace.core.records import (
     inflate,
     scores_in,
 )
-from headrace.core.undoing import Undone
+from headrace.core.stored.undoing import Undone
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
 

@@ -1,4 +1,4 @@
-"""The leader's record of the run's eras (core/eras.py): how many samples each had, and which are forgotten.
+"""The leader's record of the eras (core/stored/eras.py): how many samples each had, and which are forgotten.
 
 It also names the files of saved samples that are the run's. A run reads and deletes no others, and a file
 stays until the record of a close says that a whole save has drawn from it.
@@ -13,7 +13,7 @@ from typing import Any
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from headrace.core.eras import (
+from headrace.core.stored.eras import (
     MOST_MEANINGS,
     Era,
     Meaning,
@@ -25,7 +25,7 @@ from headrace.core.eras import (
     spanning,
     stretches,
 )
-from headrace.core.records import EventBatch
+from headrace.core.stored.records import EventBatch
 
 USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
 MOST_ERAS = 256  # and beyond so many, any neighbours. That takes over a hundred crashes of everything.

@@ -16,7 +16,7 @@ from statistics import median
 
 from headrace.core.messages import DiskRoom, Heartbeat, LeaderReach
 from headrace.core.messages.testimony import Testimony, Witnesses, latest_runs
-from headrace.core.records import CommitPointer, EarlierRun
+from headrace.core.stored.records import CommitPointer, EarlierRun
 from headrace.protocol.log.slow_keepers import Stumbles
 
 HEARTBEAT_S = 0.05

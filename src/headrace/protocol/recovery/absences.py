@@ -16,8 +16,8 @@ every trainer is absent.
 
 from typing import NamedTuple
 
-from headrace.core.config import Config
 from headrace.core.messages import Status
+from headrace.core.settings.config import Config
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.run.membership import DEAF_S, Membership
 

@@ -14,11 +14,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import chain
 
-from headrace.core.chunks import MAX_FILE_BYTES, WHOLE
-from headrace.core.files import transfer_time_s
-from headrace.core.memory_budget import JOINING_UPDATES
 from headrace.core.messages import Message, Snapshot, Status, WantSnapshot, WantUpdates
-from headrace.core.records import CommitPointer, Decision
+from headrace.core.settings.memory_budget import JOINING_UPDATES
+from headrace.core.stored.records import CommitPointer, Decision
+from headrace.core.transfer.chunks import MAX_FILE_BYTES, WHOLE
+from headrace.core.transfer.files import transfer_time_s
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts, StatusChanged

@@ -1,18 +1,19 @@
 """One attempt at a checkpoint, on the leader: from asking the donors to having it on enough disks.
 
-Each donor's trainer saves one share of a version (`core/chunks.py`), and its stager describes the whole file.
-If all describe the same file, every keeper is told to collect it from them. No chunk passes through this
-machine. A trainer soon moves on from that version, so a share that is lost cannot be asked for again: the
-attempt is given up, and the next takes a later version. docs/protocol.md has the invariants, C1 to C5.
+Each donor's trainer saves one share of a version (`core/transfer/chunks.py`), and its stager describes the
+whole file. If all describe the same file, every keeper is told to collect it from them. No chunk passes
+through this machine. A trainer soon moves on from that version, so a share that is lost cannot be asked for
+again: the attempt is given up, and the next takes a later version. docs/protocol.md has the invariants, C1 to
+C5.
 """
 
 from dataclasses import dataclass
 from enum import Enum, auto
 
-from headrace.core.chunks import Share
-from headrace.core.files import SILENCE_S, transfer_time_s
 from headrace.core.messages import Snapshot
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.chunks import Share
+from headrace.core.transfer.files import SILENCE_S, transfer_time_s
 
 RETRY_S = 0.1
 ASKING_SILENCE_S = 0.5  # little is lost by asking others. Later, a donor is waited for as a disk is.

@@ -11,8 +11,8 @@ The events and effects are in schedule_events.py, and keeper/leader.py is the sh
 import logging
 from random import Random
 
-from headrace.core.config import Config
-from headrace.core.records import Phase
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Phase
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.absences import Absences, describe

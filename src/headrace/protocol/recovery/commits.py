@@ -13,12 +13,12 @@ from random import Random
 
 from msgspec.structs import replace
 
-from headrace.core.chunks import MOST_SHARES
-from headrace.core.config import Config
-from headrace.core.files import transfer_time_s
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Snapshot, Status
-from headrace.core.records import Commit, Decision, FileRef, FirstWeights, Phase, Retraining, Version
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Commit, Decision, FileRef, FirstWeights, Phase, Retraining, Version
+from headrace.core.transfer.chunks import MOST_SHARES
+from headrace.core.transfer.files import transfer_time_s
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, KeepCheckpoint

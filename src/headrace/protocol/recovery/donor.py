@@ -18,12 +18,12 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
-from headrace.core.chunks import MOST_SHARES, Share, chunk_at, chunk_bytes
-from headrace.core.fetch import WINDOW
 from headrace.core.layout import ModelSpec
-from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
-from headrace.core.records import FileRef, FirstWeights
+from headrace.core.settings.memory_budget import MOST_UPDATES
+from headrace.core.stored.records import FileRef, FirstWeights
+from headrace.core.transfer.chunks import MOST_SHARES, Share, chunk_at, chunk_bytes
+from headrace.core.transfer.fetch import WINDOW
 from headrace.protocol.effects import Buffer
 from headrace.protocol.recovery.share_stream import ShareStream, StreamEffect
 from headrace.protocol.replica.node import needing_snapshot

@@ -10,7 +10,7 @@ from collections import Counter
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import RunWeights
-from headrace.core.records import FirstWeights, Retraining
+from headrace.core.stored.records import FirstWeights, Retraining
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.takeovers import takeover_in
 from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held

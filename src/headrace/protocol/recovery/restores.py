@@ -11,9 +11,9 @@ version before one that nobody can confirm.
 import logging
 from enum import Enum, auto
 
-from headrace.core.config import Config
 from headrace.core.messages import Status
-from headrace.core.retraining import AWAITS_RETRAIN, AWAITS_RETRAIN_S
+from headrace.core.settings.config import Config
+from headrace.core.settings.retraining import AWAITS_RETRAIN, AWAITS_RETRAIN_S
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.absences import Absences

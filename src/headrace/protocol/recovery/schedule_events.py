@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from headrace.core.layout import Member
 from headrace.core.messages import Status
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 from headrace.protocol.effects import Notice, RecordState
 from headrace.protocol.log.commit_log_events import Append, FileSegment, KeepCheckpoint
 from headrace.protocol.recovery.checkpoint import (

@@ -8,7 +8,7 @@ time for its next update, or once the readers stall. See journal/teams.md.
 from dataclasses import dataclass
 from typing import Any
 
-from headrace.core.chunks import STREAM_AHEAD_BYTES, Share, chunk_bytes
+from headrace.core.transfer.chunks import STREAM_AHEAD_BYTES, Share, chunk_bytes
 from headrace.protocol.effects import Buffer
 
 BEHIND_BYTES = 256 << 20  # for the chunks that are in flight, and for a keeper that begins after the others

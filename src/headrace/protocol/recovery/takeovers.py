@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from headrace.core.messages import Status
-from headrace.core.records import KeptCheckpoint, Retraining, RetrainRequest
+from headrace.core.stored.records import KeptCheckpoint, Retraining, RetrainRequest
 from headrace.protocol.log.commit_log import CommitLog
 
 MOST_ABANDONED = 4

@@ -8,7 +8,7 @@ commits that it has heard of, and failing that asks the ledger (trainer/loop/end
 
 from headrace.core.messages import Committed, Leave, LeaveAnswer, Message
 from headrace.core.messages.trainers import VersionFate
-from headrace.core.records import run_in
+from headrace.core.stored.records import run_in
 
 
 class Departure:

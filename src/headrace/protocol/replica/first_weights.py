@@ -22,7 +22,7 @@ from enum import Enum, auto
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Attach, Status
 from headrace.core.messages.assignment import RunWeights
-from headrace.core.records import Decision, FirstWeights
+from headrace.core.stored.records import Decision, FirstWeights
 from headrace.protocol.replica.session_events import RunFacts
 
 OLD_NEWS_S = 1.0  # for the leader to hear that a trainer has come or gone, and its answer to get here

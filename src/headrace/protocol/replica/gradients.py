@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal
 
-from headrace.core.measures import Measures
 from headrace.core.messages import (
     Abandon,
     BatchRef,
@@ -20,6 +19,7 @@ from headrace.core.messages import (
     WantBatch,
 )
 from headrace.core.messages.trainers import WhyAbandoned
+from headrace.core.monitoring.measures import Measures
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.batches import Batches, samples_in

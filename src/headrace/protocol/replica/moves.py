@@ -11,7 +11,7 @@ from headrace.core.messages import (
     Reached,
     Update,
 )
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.departure import Departure
 from headrace.protocol.replica.gradients import OwnGradients

@@ -41,7 +41,7 @@ from headrace.core.messages import (
     WantBatch,
 )
 from headrace.core.messages.testimony import Testimony
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.batches import Batches

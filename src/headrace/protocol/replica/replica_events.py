@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Means, Measures
 from headrace.core.messages import (
     BatchRef,
     EvalBatch,
@@ -22,7 +21,8 @@ from headrace.core.messages import (
     Save,
     Update,
 )
-from headrace.core.records import FirstWeights
+from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.stored.records import FirstWeights
 
 # Events from the link and from the training loop.
 

@@ -16,7 +16,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from headrace.core.files import transfer_time_s
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import (
     Abandon,
@@ -46,8 +45,9 @@ from headrace.core.messages import (
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
-from headrace.core.records import FirstWeights, Phase, TrainerEvent, TrainerNews
-from headrace.core.retraining import CALLED_OFF
+from headrace.core.settings.retraining import CALLED_OFF
+from headrace.core.stored.records import FirstWeights, Phase, TrainerEvent, TrainerNews
+from headrace.core.transfer.files import transfer_time_s
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import ANOTHER_RUN, REPLACED, WRONG_MODEL, Choice, Newcomer

@@ -8,13 +8,13 @@ long as its trainer may be using it, and never reads.
 from collections.abc import Container
 from dataclasses import dataclass
 
-from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
-from headrace.core.measures import Measures
-from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
+from headrace.core.monitoring.measures import Measures
+from headrace.core.settings.memory_budget import Budget
+from headrace.core.stored.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
+from headrace.core.transfer.chunks import Share
 from headrace.protocol.effects import Buffer
 
 

@@ -8,7 +8,7 @@ from headrace.core.messages import (
     Recall,
     WantBatch,
 )
-from headrace.core.records import Reason
+from headrace.core.stored.records import Reason
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.session_events import Effects, ServedBatch
 

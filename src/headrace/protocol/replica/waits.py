@@ -1,6 +1,6 @@
 """How long a stager asks the open round to wait for a trainer, so that none is locked out for good."""
 
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 from headrace.protocol.replica.gradients import ON_TIME_S, ON_TIME_SHARE
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from headrace.core.columns import checksum
 from headrace.core.layout import Routes
 from headrace.core.messages import Assignment, Message, Slice, WantSlices, Withdrawn
-from headrace.core.records import Decision
+from headrace.core.stored.records import Decision
 from headrace.core.stretches import Stretches
 from headrace.protocol.effects import (
     Buffer,

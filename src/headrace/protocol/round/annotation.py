@@ -8,9 +8,9 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Measures, pool
 from headrace.core.messages import Status
-from headrace.core.records import Decision, PartialSum
+from headrace.core.monitoring.measures import Measures, pool
+from headrace.core.stored.records import Decision, PartialSum
 from headrace.protocol.log.log_state import LogState
 
 

@@ -17,12 +17,12 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
-from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
 from headrace.core.messages.assignment import VoteTerms
 from headrace.core.messages.rows import PackedRow, RowSummary
-from headrace.core.records import Decision, PartialSum, Phase
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest

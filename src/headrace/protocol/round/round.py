@@ -16,7 +16,7 @@ from enum import Enum, auto
 
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
 from headrace.core.messages.rows import RowSummary
-from headrace.core.records import Decision, PartialSum
+from headrace.core.stored.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.round.copies import Copies
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed

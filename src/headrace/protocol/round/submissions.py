@@ -12,9 +12,9 @@ says which partial sums are in it.
 from dataclasses import dataclass
 from itertools import chain
 
-from headrace.core.measures import pool
 from headrace.core.messages import Announcement, Gradient
-from headrace.core.records import Contribution, PartialSum, TrainerEvent, pack_spans
+from headrace.core.monitoring.measures import pool
+from headrace.core.stored.records import Contribution, PartialSum, TrainerEvent, pack_spans
 from headrace.protocol.effects import Report, Seal, Stream, Wake, Withdraw
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import (

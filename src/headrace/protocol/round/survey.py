@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from headrace.core.layout import Routes
 from headrace.core.messages import Announcement, Plan
 from headrace.core.messages.rows import RowSummary
-from headrace.core.records import PartialSum
+from headrace.core.stored.records import PartialSum
 from headrace.protocol.round.copies import Copies
 
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import VoteTerms
-from headrace.core.records import PartialSum
+from headrace.core.stored.records import PartialSum
 
 ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 

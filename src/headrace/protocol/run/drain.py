@@ -5,8 +5,8 @@ yet be cut off from all who could use them. Such samples are waited for as long 
 only while somebody could take them. They are dropped at the close, unless a link comes back before it.
 """
 
-from headrace.core.config import Config
 from headrace.core.messages import HUNGRY_FILL, FeederReport, Status
+from headrace.core.settings.config import Config
 from headrace.protocol.recovery.absences import few
 from headrace.protocol.recovery.checkpoint_schedule import WORTH_TELLING_S
 from headrace.protocol.run.membership import Seen

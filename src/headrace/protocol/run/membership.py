@@ -24,10 +24,10 @@ from dataclasses import dataclass
 from random import Random
 from statistics import mode
 
-from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec, arrange, lend_relays
 from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Status
-from headrace.core.records import Joined, Lost, Phase
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Joined, Lost, Phase
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout

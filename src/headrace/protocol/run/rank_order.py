@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from headrace.core.records import EventBatch, RankNews, Sighting
+from headrace.core.stored.records import EventBatch, RankNews, Sighting
 from headrace.protocol.log.log_state import LogState
 
 MOST_RANKS = 1 << 17  # that are remembered. The rest are treated as inherited.

@@ -16,9 +16,9 @@ import math
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 
-from headrace.core.config import Config
 from headrace.core.messages import FeederReport, Stop
-from headrace.core.records import Phase, PhaseChange, TrainOn
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Phase, PhaseChange, TrainOn
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import (

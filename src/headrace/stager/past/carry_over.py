@@ -9,8 +9,8 @@
 
 import logging
 
-from headrace.core.eras import Past, Recollection, Use
-from headrace.core.records import Phase
+from headrace.core.stored.eras import Past, Recollection, Use
+from headrace.core.stored.records import Phase
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.past.files import DiskTask, InThread, SampleFiles, Script
 from headrace.stager.past.heir import uses_of

@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.bounds import LEAST_CHANCE
-from headrace.core.eras import Use
 from headrace.core.messages.past import Label, StandsFor
+from headrace.core.stored.eras import Use
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw, StoredBlock
 from headrace.stager.samples.reservoir import Reservoir

@@ -13,9 +13,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from headrace.core.columns import without_meaning
-from headrace.core.config import MB
-from headrace.core.eras import Past, SaveLoad, Use
-from headrace.core.meanings import Shape
+from headrace.core.settings.config import MB
+from headrace.core.stored.eras import Past, SaveLoad, Use
+from headrace.core.stored.meanings import Shape
 from headrace.stager.past.choices import (
     Reservoirs,
     divide_file,

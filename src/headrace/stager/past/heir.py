@@ -3,10 +3,10 @@
 from itertools import chain
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Use, place_of
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.samples import SampleSet, Span
-from headrace.core.undoing import Undone
+from headrace.core.stored.eras import Use, place_of
+from headrace.core.stored.undoing import Undone
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.blocks import StoredBlock

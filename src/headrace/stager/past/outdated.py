@@ -1,4 +1,4 @@
-"""Keeps out of training the saved samples that mean something else than the fresh ones (core/meanings.py).
+"""Sets aside the saved samples that mean something else than the fresh ones (core/stored/meanings.py).
 
 A load mostly comes before the first fresh sample, so what it took may have to go, and what it passed over may
 have to be read again. No saved pair is served before this job has put its kind, or its stream has ended:
@@ -11,9 +11,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from headrace.core.columns import Columns, without_meaning
-from headrace.core.eras import Era, Meaning, Use, place_of
-from headrace.core.meanings import Meanings, Shape, is_unstated
 from headrace.core.messages.past import Label
+from headrace.core.stored.eras import Era, Meaning, Use, place_of
+from headrace.core.stored.meanings import Meanings, Shape, is_unstated
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.storage.sample_files import FileName

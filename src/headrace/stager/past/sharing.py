@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from headrace.core.columns import Bytes, Columns, checksum
-from headrace.core.config import MB
-from headrace.core.files import SILENCE_S, Standstill
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
+from headrace.core.settings.config import MB
+from headrace.core.transfer.files import SILENCE_S, Standstill
 from headrace.stager.past.choices import Reservoirs, fair_draw
 from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples

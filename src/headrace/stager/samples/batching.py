@@ -7,8 +7,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from random import Random
 
-from headrace.core.config import MB
 from headrace.core.dealing import dealable
+from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.protocol.replica.supply import Supply

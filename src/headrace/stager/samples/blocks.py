@@ -11,7 +11,9 @@ from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
 
-BLOCK_OVERHEAD_BYTES = 1024  # so that tiny blocks are bounded too. core/memory_budget.py has the rest.
+BLOCK_OVERHEAD_BYTES = (
+    1024  # so that tiny blocks are bounded too. core/settings/memory_budget.py has the rest.
+)
 
 
 @dataclass(slots=True, eq=False)

@@ -18,11 +18,11 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Steps, place_of, spanning, stretches, without
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
-from headrace.core.records import Evaluated, HeldOut
 from headrace.core.samples import MAX_COUNT, Holdout, Span
+from headrace.core.stored.eras import Steps, place_of, spanning, stretches, without
+from headrace.core.stored.records import Evaluated, HeldOut
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
 from headrace.stager.samples.batching import longest_start, most_for_a_team, split

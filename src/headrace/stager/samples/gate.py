@@ -19,8 +19,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from headrace.core.config import MB
 from headrace.core.host import Link
+from headrace.core.settings.config import MB
 from headrace.stager.view import View
 
 MIN_COMPUTE_S = 0.005

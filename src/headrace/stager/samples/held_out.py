@@ -18,7 +18,7 @@ from zlib import crc32
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core.eras import Era, Use, spanning
+from headrace.core.stored.eras import Era, Use, spanning
 from headrace.stager.samples.blocks import Draw, StoredBlock
 from headrace.stager.samples.replay_weights import Floats
 from headrace.stager.samples.reservoir import Reservoir

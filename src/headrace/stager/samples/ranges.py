@@ -1,4 +1,4 @@
-"""Notices when the values in fresh samples leave their range so far. See core/divergence.py for the use."""
+"""Notices when the values in fresh samples leave their range so far, for core/monitoring/divergence.py."""
 
 from collections.abc import Iterator
 from itertools import islice
@@ -7,7 +7,7 @@ from zlib import crc32
 import numpy as np
 
 from headrace.core.columns import parse_schema
-from headrace.core.measures import LARGEST_METRIC, MOST_FIELDS, MOST_RANGES, Measures
+from headrace.core.monitoring.measures import LARGEST_METRIC, MOST_FIELDS, MOST_RANGES, Measures
 from headrace.stager.samples.blocks import Draw
 
 MOST_VALUES = 64  # that are read of one field in one draw, for at most MOST_RANGES of those in a batch

@@ -9,11 +9,11 @@ that must have equal chances.
 from collections.abc import Callable
 from random import Random
 
-from headrace.core.config import Config
-from headrace.core.eras import Use
-from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages.samples import Death
-from headrace.core.records import Reason
+from headrace.core.settings.config import Config
+from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
+from headrace.core.stored.eras import Use
+from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of
 from headrace.stager.samples.replay_mix import ReplayMix

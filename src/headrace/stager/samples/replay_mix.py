@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Sequence
 from random import Random
 
-from headrace.core.meanings import Shape
+from headrace.core.stored.meanings import Shape
 from headrace.stager.samples.blocks import Draw, count_of, without
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded

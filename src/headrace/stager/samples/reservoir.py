@@ -1,8 +1,9 @@
 """A reservoir: a bounded, uniform draw from all samples of the run that were used, or all that were held out.
 
-It has a *stratum* for each era (core/eras.py). A draw takes from the strata in proportion to the samples
-that their eras had, however many of them are here. So it is uniform also when some eras come from a small
-save, or from another stager. Room is shared in the same proportion, as far as there are samples to fill it.
+It has a *stratum* for each era (core/stored/eras.py). A draw takes from the strata in proportion to the
+samples that their eras had, however many of them are here. So it is uniform also when some eras come from a
+small save, or from another stager. Room is shared in the same proportion, as far as there are samples to fill
+it.
 
 The open era's stratum keeps the blocks with the lowest random keys, as they still arrive. In a closed
 era, a block from elsewhere counts by its `worth`.
@@ -18,7 +19,7 @@ from dataclasses import replace
 from itertools import accumulate
 from random import Random
 
-from headrace.core.eras import Era, Use, place_of
+from headrace.core.stored.eras import Era, Use, place_of
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Loads, Weigh
 from headrace.stager.samples.shapes import ShapeIndex

@@ -6,7 +6,7 @@
 import math
 from collections.abc import Iterable, Iterator
 
-from headrace.core.eras import Use
+from headrace.core.stored.eras import Use
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples.batching import Batcher, split

@@ -20,12 +20,12 @@ from msgspec.structs import replace
 
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns, checksum
-from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
-from headrace.core.memory_budget import room_for
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
-from headrace.core.records import Doubted, Held, Phase, Reason
 from headrace.core.samples import MAX_COUNT, Span
+from headrace.core.settings.config import MB
+from headrace.core.settings.memory_budget import room_for
+from headrace.core.stored.records import Doubted, Held, Phase, Reason
 from headrace.protocol.run.drain import out_of_reach_s
 from headrace.stager.samples import deaths
 from headrace.stager.samples.arrears import LEFT_S, ArrearsPlan

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core.eras import Steps, spanning
+from headrace.core.stored.eras import Steps, spanning
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Floats, Loads, Weigh
 from headrace.stager.samples.sizes import FEW, SizeMix, size_class

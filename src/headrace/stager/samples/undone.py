@@ -22,7 +22,7 @@ from random import Random
 
 from pyroaring import BitMap
 
-from headrace.core.undoing import Undone
+from headrace.core.stored.undoing import Undone
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded

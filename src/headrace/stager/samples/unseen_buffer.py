@@ -16,11 +16,11 @@ from random import Random
 import numpy as np
 
 from headrace.core.columns import Columns
-from headrace.core.config import Config
-from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages.samples import Death
-from headrace.core.records import Reason
 from headrace.core.samples import Span
+from headrace.core.settings.config import Config
+from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
+from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
 from headrace.stager.samples.replay_weights import ReplayWeights

@@ -4,11 +4,7 @@ Those machines decide what to fetch, from whom, and what to give. Here links are
 is set aside, and the bytes of updates and snapshots are moved.
 """
 
-from headrace.core.chunks import MOST_CHUNK_BYTES, chunk_at, pace_in
 from headrace.core.columns import Bytes, checksum
-from headrace.core.config import MB
-from headrace.core.fetch import WINDOW, Fetch, Outcome
-from headrace.core.files import Standstill
 from headrace.core.host import NOTHING, Link, Receiver
 from headrace.core.messages import (
     FileChunk,
@@ -21,8 +17,12 @@ from headrace.core.messages import (
     WantSnapshot,
     WantUpdates,
 )
-from headrace.core.records import Decision
-from headrace.core.sums import Vector
+from headrace.core.native.sums import Vector
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import Decision
+from headrace.core.transfer.chunks import MOST_CHUNK_BYTES, chunk_at, pace_in
+from headrace.core.transfer.fetch import WINDOW, Fetch, Outcome
+from headrace.core.transfer.files import Standstill
 from headrace.protocol.recovery import catch_up, donor
 from headrace.protocol.recovery.share_stream import GiveBack, PaceSaver
 from headrace.protocol.replica.session_events import SaveWanted, StatusChanged

@@ -1,4 +1,4 @@
-"""A stager as the root of the followers' tree (core/weight_tree.py), and as their source of held-out samples.
+"""A stager as the followers' source of weights (core/transfer/weight_tree.py) and of held-out samples.
 
 While it has a follower, it has a trainer copy out its weights now and then, just after an update. They are
 given out only once their replica's digest is the one on record (C1). The pace keeps the cost to a small share
@@ -11,9 +11,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from headrace.core.chunks import WHOLE
 from headrace.core.columns import Bytes, checksum
-from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import (
     Follow,
@@ -25,8 +23,10 @@ from headrace.core.messages import (
     WantHeldOut,
 )
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.records import FileRef, Phase
-from headrace.core.weight_tree import SILENT_S, Branch, WeightsFile
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import FileRef, Phase
+from headrace.core.transfer.chunks import WHOLE
+from headrace.core.transfer.weight_tree import SILENT_S, Branch, WeightsFile
 from headrace.protocol.recovery.donor import HEADER_BYTES, KEEP_S, SnapshotDonor
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import SaveWanted, ShareSaved

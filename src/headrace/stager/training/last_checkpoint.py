@@ -9,8 +9,8 @@ import logging
 import math
 
 from headrace.core.columns import Bytes
-from headrace.core.fetch import Fetch, Outcome
 from headrace.core.host import NOTHING, Receiver
+from headrace.core.transfer.fetch import Fetch, Outcome
 from headrace.stager.view import View
 
 LONGEST_S = 600.0  # as long as a keeper stays for a slow reader

@@ -15,8 +15,8 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.host import NOTHING, Link, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import ATTEMPT_BITS, Message, Slice
-from headrace.core.records import Decision
-from headrace.core.sums import Vector, add
+from headrace.core.native.sums import Vector, add
+from headrace.core.stored.records import Decision
 from headrace.protocol.effects import (
     AllReduceEffect,
     CancelStale,

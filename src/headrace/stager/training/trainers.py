@@ -11,7 +11,6 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.layout import ModelSpec
-from headrace.core.memory_budget import Models
 from headrace.core.messages import (
     Abandon,
     Absent,
@@ -27,7 +26,8 @@ from headrace.core.messages import (
     Tracing,
     WantEvalBatch,
 )
-from headrace.core.records import FirstWeights, Phase, TrainerEvent
+from headrace.core.settings.memory_budget import Models
+from headrace.core.stored.records import FirstWeights, Phase, TrainerEvent
 from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev

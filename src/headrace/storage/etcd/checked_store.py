@@ -19,10 +19,10 @@ from typing import NamedTuple
 
 from msgspec import MsgspecError
 
-from headrace.core import migrations
 from headrace.core.columns import checksum
 from headrace.core.host import Host
-from headrace.core.records import CommitPointer
+from headrace.core.stored import migrations
+from headrace.core.stored.records import CommitPointer
 from headrace.protocol.log.swap import POINTER_KEY, Contents, checksum_of_others
 from headrace.storage.interfaces import PeerView, StoreMembers
 

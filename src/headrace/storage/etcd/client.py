@@ -22,7 +22,7 @@ from typing import Any
 import h11
 import msgspec
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.settings import (
     SLOW_SYNC_S,

@@ -29,7 +29,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.stored.checksums import seal_json, unseal_json
 from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log, whole_extent
 
 LAST_WRITES_S = 1.0  # etcd goes on writing between the last note and the crash

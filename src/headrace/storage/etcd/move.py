@@ -21,7 +21,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.client import AdminClient, NoAnswer
 from headrace.storage.etcd.process import (
     MAX_TIMEOUT_S,

@@ -17,9 +17,9 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.move import move_members
 from headrace.storage.etcd.process import BARE_PYTHON, DIE_WITH_PARENT
 from headrace.storage.etcd.settings import Address

@@ -32,7 +32,7 @@ import msgspec
 import xxhash
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import PinnedRun, Run
+from headrace.core.settings.run import PinnedRun, Run
 from headrace.storage.etcd import doorman
 from headrace.storage.etcd.client import AdminClient, EtcdMember, NoAnswer
 from headrace.storage.etcd.custody import Custody

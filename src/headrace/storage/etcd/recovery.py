@@ -20,7 +20,7 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.storage.disk import POINTER_FILE
 from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.settings import data_directory

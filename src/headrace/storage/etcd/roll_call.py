@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.storage.etcd.recovery import StartupState, awaited, lacking, starters
 from headrace.storage.etcd.settings import peer_addresses
 from headrace.transport.logs import ThrottledLog

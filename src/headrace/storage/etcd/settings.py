@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.transport.certificates import derive_certificates
 from headrace.transport.sockets import is_own_public_name
 

@@ -1,6 +1,6 @@
 """Packs and widens the 8-bit wire on a device, so that only a quarter of the bytes cross to the host.
 
-`core/int8.py` has the format, and writes the same bits. Nothing here waits for the device.
+`core/native/int8.py` has the format, and writes the same bits. Nothing here waits for the device.
 """
 
 from collections.abc import Iterator
@@ -8,8 +8,8 @@ from collections.abc import Iterator
 import torch
 from torch import Tensor
 
-from headrace.core import int8
-from headrace.core.int8 import ELEMENTS, INFINITE, VALUES
+from headrace.core.native import int8
+from headrace.core.native.int8 import ELEMENTS, INFINITE, VALUES
 
 CHUNK = 1 << 15  # blocks at a time. The temporaries take about 40 bytes a value, so 170 MB.
 

@@ -16,7 +16,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from headrace.core import int8
+from headrace.core.native import int8
 from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.gradients.gradients import Gradients

@@ -21,7 +21,7 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.plugins.io import CheckpointIO, TorchCheckpointIO
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 
 log = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from typing import Any
 import lightning.pytorch as pl
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import LONGEST_METRIC_NAME
+from headrace.core.monitoring.measures import LONGEST_METRIC_NAME
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.progress import ProgressLR, decision_being_applied
 

@@ -9,7 +9,7 @@ from typing import Any
 import lightning.pytorch as pl
 import torch
 
-from headrace.core.measures import MOST_METRICS
+from headrace.core.monitoring.measures import MOST_METRICS
 from headrace.trainer.frameworks.lightning_schedules import Schedules
 from headrace.trainer.loop.metrics import is_metric_name
 

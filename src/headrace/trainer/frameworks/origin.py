@@ -15,10 +15,10 @@ from typing import Any
 import torch
 
 from headrace.client.close_detector import latest_pointer
-from headrace.core import retraining
 from headrace.core.errors import HeadraceError
-from headrace.core.records import RetrainRequest
-from headrace.core.run import Run
+from headrace.core.settings import retraining
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import RetrainRequest
 from headrace.trainer.optimizer.hyperparameters import request_number
 
 Mark = tuple[str, int, int]  # a run, with the numbers of its latest `replace_weights` and its latest retrain

@@ -2,7 +2,7 @@
 
 A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
 the parameter, and the optimizer sees None, as it would on one machine. On a bfloat16 wire the gradients
-are packed two to an element, and on an int8 wire in blocks (`core/int8.py`); the flags never are. So a
+are packed two to an element, and on an int8 wire in blocks (`core/native/int8.py`); the flags never are. So a
 *value* is one number of a gradient, and an *element* is one entry of the vector. No block spans two
 parameters, whose gradients may differ greatly in size: zeros fill up each one's last block.
 
@@ -24,8 +24,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from headrace.core import int8, sums
-from headrace.core.hashing import usable_threads
+from headrace.core.native import int8, sums
+from headrace.core.native.hashing import usable_threads
 from headrace.trainer.threads import side_by_side
 
 ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
-from headrace.core.trace import Recorder
+from headrace.core.monitoring.trace import Recorder
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import GradientSink

@@ -11,7 +11,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core.hashing import hash_array, hash_arrays
+from headrace.core.native.hashing import hash_array, hash_arrays
 from headrace.trainer.gradients.gradients import Gradients
 
 CHUNK = 1 << 17  # values; they must still be in the core's own cache when they are read for the second time

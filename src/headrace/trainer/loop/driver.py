@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
-from headrace.core.measures import Means, Measures
 from headrace.core.messages import (
     Abandon,
     BatchRef,
@@ -27,7 +26,8 @@ from headrace.core.messages import (
     Slot,
     Written,
 )
-from headrace.core.records import FileRef, FirstWeights
+from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine

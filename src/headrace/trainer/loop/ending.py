@@ -18,10 +18,10 @@ from contextlib import suppress
 
 from headrace.client.close_detector import latest_pointer
 from headrace.core.errors import HeadraceError
-from headrace.core.files import transfer_time_s
 from headrace.core.messages import Committed
-from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Phase
+from headrace.core.transfer.files import transfer_time_s
 from headrace.ledger.history import History
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source

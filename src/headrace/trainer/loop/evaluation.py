@@ -10,8 +10,8 @@ from typing import Any
 
 import torch
 
-from headrace.core.config import TrainingSettings
-from headrace.core.measures import Means
+from headrace.core.monitoring.measures import Means
+from headrace.core.settings.config import TrainingSettings
 from headrace.trainer.batch import Batch
 from headrace.trainer.loop.driver import Evaluator
 from headrace.trainer.loop.metrics import named_numbers

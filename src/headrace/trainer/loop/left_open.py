@@ -15,7 +15,7 @@ from torch.optim import Optimizer
 from headrace.client.client import REPLY_S
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.trainer.loop.access import Access
 from headrace.transport.keepers import ask
 

@@ -1,4 +1,4 @@
-"""A loop's `metrics`, and named scores, checked and made ready to travel (see core/measures.py)."""
+"""A loop's `metrics`, and named scores, checked and made ready to travel (core/monitoring/measures.py)."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -6,7 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from headrace.core.measures import (
+from headrace.core.monitoring.measures import (
     LARGEST_METRIC,
     LONGEST_METRIC_NAME,
     MOST_METRICS,

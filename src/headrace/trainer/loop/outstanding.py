@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, Literal
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import Measures
+from headrace.core.monitoring.measures import Measures
 from headrace.trainer.batch import Batch
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop.driver import ReplicaDriver

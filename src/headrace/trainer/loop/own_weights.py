@@ -11,12 +11,12 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from headrace.client.training_order import refuse_called_off
-from headrace.core import retraining
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Committed, Message
-from headrace.core.records import FileRef, FirstWeights
-from headrace.core.run import Run
+from headrace.core.settings import retraining
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.ledger.source import Source
 from headrace.trainer.optimizer.hyperparameters import request_number
 from headrace.trainer.optimizer.optimizing import parameters_of

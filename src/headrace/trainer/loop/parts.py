@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.trainer.batch import Batch
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop.access import Access

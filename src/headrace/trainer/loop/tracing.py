@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from headrace.core.messages import Begin, Gradient, Message, Trace, Tracing, Update, Verdict
-from headrace.core.trace import Recorder
+from headrace.core.monitoring.trace import Recorder
 from headrace.trainer.interfaces import Replica
 
 SPANS = {

@@ -15,10 +15,10 @@ from torch import nn
 
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
-from headrace.core.measures import Means, Measures
-from headrace.core.memory_budget import Models, divide_trainer_node
-from headrace.core.records import Decision
-from headrace.core.run import Run, check_settled, node_name
+from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.settings.memory_budget import Models, divide_trainer_node
+from headrace.core.settings.run import Run, check_settled, node_name
+from headrace.core.stored.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling

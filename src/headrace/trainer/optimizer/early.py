@@ -28,7 +28,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.optim import Optimizer
 
-from headrace.core.hashing import hash_array_alone
+from headrace.core.native.hashing import hash_array_alone
 from headrace.core.stretches import Stretches
 from headrace.trainer.device import as_array
 from headrace.trainer.gradients.gradients import Gradients, MeanReader

@@ -12,11 +12,11 @@ from typing import Any
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from headrace.core.attachments import first_of
-from headrace.core.ensemble import launched_ranks
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Decision
-from headrace.core.run import Run
+from headrace.core.settings.attachments import first_of
+from headrace.core.settings.ensemble import launched_ranks
+from headrace.core.settings.run import Run
+from headrace.core.stored.records import Decision
 
 # A variable of the context reaches a scheduler however deep it lies in others, such as `ChainedScheduler`.
 _applying: ContextVar[Decision | None] = ContextVar("applying", default=None)

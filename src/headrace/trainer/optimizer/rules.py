@@ -1,4 +1,4 @@
-"""The steps of PyTorch's Adam, AdamW and SGD, as numbers for the native kernel (`core/_steps.c`).
+"""The steps of PyTorch's Adam, AdamW and SGD, as numbers for the native kernel (`core/native/_steps.c`).
 
 The kernel must give the optimizer's own bits, and those depend on how PyTorch was compiled. So each kind of
 step is first tried against the optimizer itself, on random values, and one that differs is left to PyTorch.
@@ -19,7 +19,9 @@ from torch.optim import SGD, Adam, AdamW
 
 from headrace.trainer.optimizer import optimizing
 
-kernel: Any = import_module("headrace.core._steps") if find_spec("headrace.core._steps") else None
+kernel: Any = (
+    import_module("headrace.core.native._steps") if find_spec("headrace.core.native._steps") else None
+)
 NATIVE = bool(kernel and kernel.usable())
 KNOWN = (Adam, AdamW, SGD)
 NOT_REPRODUCED = ("amsgrad", "maximize", "capturable", "differentiable", "nesterov")

@@ -1,8 +1,8 @@
 """Steps an optimizer's plain float32 tensors in one pass over memory, which also gives their hashes.
 
 PyTorch's step and then a digest would each read the state from memory, and a step that is not fused does so
-many times. The native kernel (rules.py) takes pieces that are a hash's chunks (`core/hashing.py`), so both
-the bits and the digest are those of the optimizer's own step. See journal/early-step.md.
+many times. The native kernel (rules.py) takes pieces that are a hash's chunks (`core/native/hashing.py`), so
+both the bits and the digest are those of the optimizer's own step. See journal/early-step.md.
 """
 
 from collections import deque
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.optim import Optimizer
 
-from headrace.core import hashing
+from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.optimizer import optimizing, rules
 from headrace.trainer.threads import side_by_side

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import MOST_MAXIMA, Maxima
+from headrace.core.monitoring.measures import MOST_MAXIMA, Maxima
 from headrace.trainer.gradients.gradients import as_real
 
 log = logging.getLogger(__name__)
@@ -223,8 +223,9 @@ class Moment(Statistic):
 class Extreme(Statistic):
     """A running maximum, or with a `sign` of -1 a minimum. It has no part in the vector, which is summed.
 
-    Its new records go with the gradient's measures (core/measures.py), from this `place` on. So does a value
-    that the script has set back, which the version takes unless a trainer has sent a more extreme one.
+    Its new records go with the gradient's measures (core/monitoring/measures.py), from this `place` on.
+    So does a value that the script has set back, which the version takes unless a trainer has sent a more
+    extreme one.
     """
 
     def __init__(

@@ -18,7 +18,7 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.nn.utils.spectral_norm import SpectralNorm
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import Maxima
+from headrace.core.monitoring.measures import Maxima
 from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, Statistic
 from headrace.trainer.state.normalization import RunningNorm
 from headrace.trainer.team.tensors import is_distributed

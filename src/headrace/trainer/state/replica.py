@@ -21,14 +21,14 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.optim import Optimizer
 
-from headrace.core import int8
-from headrace.core.chunks import WHOLE, Share
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.records import Decision
-from headrace.core.trace import Recorder
+from headrace.core.monitoring.trace import Recorder
+from headrace.core.native import int8
+from headrace.core.stored.records import Decision
+from headrace.core.transfer.chunks import WHOLE, Share
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device

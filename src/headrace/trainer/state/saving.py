@@ -11,9 +11,9 @@ from contextlib import suppress
 
 import numpy as np
 
-from headrace.core.chunks import Share, ShareWriter
 from headrace.core.columns import Bytes
-from headrace.core.hashing import CHUNK_BYTES, combine, hash_chunk
+from headrace.core.native.hashing import CHUNK_BYTES, combine, hash_chunk
+from headrace.core.transfer.chunks import Share, ShareWriter
 from headrace.storage.snapshot import Image
 
 THREAD_FROM_BYTES = 4 << 20  # less is copied in about the time that starting a thread takes

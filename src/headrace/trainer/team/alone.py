@@ -8,10 +8,10 @@ from typing import Any, Protocol, TypeVar
 from torch import Tensor
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
-from headrace.core.measures import Measures
 from headrace.core.messages import BatchRef, Message, Slot, WantBatch
-from headrace.core.run import Run
+from headrace.core.monitoring.measures import Measures
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.loop.access import Access
 from headrace.trainer.state.replica import TorchReplica

@@ -102,7 +102,7 @@ class Board:
     def wish_by_exit_status(self) -> None:
         """For a trainer that is exiting. Python does not tell with which status, but the C library will."""
         try:
-            native = importlib.import_module("headrace.core._exits")
+            native = importlib.import_module("headrace.core.native._exits")
         except ImportError:
             self.wish = Wish.CLOSED
         else:

@@ -20,7 +20,7 @@ import torch
 from torch import Tensor
 
 from headrace.core.columns import checksum
-from headrace.core.hashing import usable_threads
+from headrace.core.native.hashing import usable_threads
 from headrace.storage import snapshot
 from headrace.trainer.team.boxes import Box, box_of
 from headrace.trainer.team.tensors import local
@@ -31,7 +31,7 @@ MASK = (1 << 64) - 1
 _WORDS = {1: torch.uint8, 2: torch.int16}
 BYTES_PER_THREAD = 32 << 20
 
-_native = import_module("headrace.core._keyed") if find_spec("headrace.core._keyed") else None
+_native = import_module("headrace.core.native._keyed") if find_spec("headrace.core.native._keyed") else None
 NATIVE = bool(_native and _native.usable())
 
 

@@ -14,7 +14,7 @@ from torch import Tensor
 from torch.distributed.tensor import DTensor
 
 from headrace.core.errors import HeadraceError
-from headrace.core.sums import norm as host_norm
+from headrace.core.native.sums import norm as host_norm
 from headrace.trainer.cuda.writer import _norm as device_norm
 from headrace.trainer.gradients.gradients import Gradients, as_real
 from headrace.trainer.gradients.writer import HostWriter

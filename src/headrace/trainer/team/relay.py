@@ -13,7 +13,7 @@ from typing import Any
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import Message, SavedSoFar, Slot, Written
-from headrace.core.run import Run
+from headrace.core.settings.run import Run
 from headrace.trainer.team.channel import TeamBroken
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.transport.blocking import Connection

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
 
-from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.layout import LONGEST_DESCRIPTION
+from headrace.core.transfer.chunks import Share
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
 from headrace.trainer.cuda.gpu import device_of

@@ -20,10 +20,10 @@ import numpy as np
 import torch
 import xxhash
 
-from headrace.core.chunks import PACE_BYTES, STREAM_AHEAD_BYTES, WHOLE, Share, pace_in
 from headrace.core.columns import Bytes
-from headrace.core.files import SILENCE_S
-from headrace.core.hashing import hash_array_alone
+from headrace.core.native.hashing import hash_array_alone
+from headrace.core.transfer.chunks import PACE_BYTES, STREAM_AHEAD_BYTES, WHOLE, Share, pace_in
+from headrace.core.transfer.files import SILENCE_S
 from headrace.storage import snapshot
 from headrace.trainer.state.saving import THREAD_FROM_BYTES, run_beside
 from headrace.trainer.team.boxes import box_of, cut, writers_of

@@ -14,11 +14,11 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.hooks import RemovableHandle
 
 from headrace.core.columns import Bytes
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import Measures, pool
 from headrace.core.messages import BatchRef, Slot
-from headrace.core.run import Run
+from headrace.core.monitoring.measures import Measures, pool
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 from headrace.protocol.replica.batches import samples_in
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.loop import signals

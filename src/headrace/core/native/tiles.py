@@ -13,7 +13,7 @@ import numpy as np
 
 from headrace.core.columns import Array, Bytes, Indices
 
-_native = import_module("headrace.core._tiles") if find_spec("headrace.core._tiles") else None
+_native = import_module("headrace.core.native._tiles") if find_spec("headrace.core.native._tiles") else None
 
 
 class TileAxis(NamedTuple):

@@ -12,8 +12,8 @@ from typing import Any, Protocol, TypeVar, cast
 
 from headrace.core.errors import HeadraceError
 
-NATIVE = find_spec("headrace.core._atomics") is not None
-_native: Any = import_module("headrace.core._atomics") if NATIVE else None
+NATIVE = find_spec("headrace.core.native._atomics") is not None
+_native: Any = import_module("headrace.core.native._atomics") if NATIVE else None
 
 Value = TypeVar("Value", int, float)
 

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from headrace.core.migrations import FORMAT
-from headrace.core.records import ArchiveRef, Commit, FileRef
+from headrace.core.stored.migrations import FORMAT
+from headrace.core.stored.records import ArchiveRef, Commit, FileRef
 
 PART_SEGMENTS = 512  # a run that writes little is compacted after this many segments, whatever their size
 

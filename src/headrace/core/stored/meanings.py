@@ -8,7 +8,7 @@ A pair is fresh only some steps after its put, and a new stager may get none. So
 from collections.abc import Iterable
 
 from headrace.core.columns import checksum, without_meaning
-from headrace.core.eras import Meaning
+from headrace.core.stored.eras import Meaning
 
 Shape = tuple[str, bytes]  # a kind and a schema
 MOST_LOOKS = 256  # of fresh samples, unless some were saved too. Attributes may change with every step.

@@ -9,9 +9,10 @@ from collections import Counter, deque
 from msgspec import msgpack
 
 from headrace.core.columns import without_meaning
-from headrace.core.eras import MOST_MEANINGS, Kept, Recollection
-from headrace.core.meanings import Shape, meaning_of
-from headrace.core.records import (
+from headrace.core.samples import Span
+from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection
+from headrace.core.stored.meanings import Shape, meaning_of
+from headrace.core.stored.records import (
     NOT_BLOCKED,
     Doubted,
     Dropped,
@@ -30,7 +31,6 @@ from headrace.core.records import (
     TrainerEvent,
     pack_rows,
 )
-from headrace.core.samples import Span
 
 MAX_BYTES = 8 << 20
 BATCH_OVERHEAD_BYTES = 256

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from headrace.core.attachments import ended_before, finished_ranks
-from headrace.core.config import SimulationSettings
-from headrace.core.run import Run
+from headrace.core.settings.attachments import ended_before, finished_ranks
+from headrace.core.settings.config import SimulationSettings
+from headrace.core.settings.run import Run
 
 MEMBER_VARIABLE, MEMBERS_VARIABLE = "HEADRACE_MEMBER", "HEADRACE_MEMBERS"
 RANKS_FILE = "ensemble-ranks"  # of all members, as the last launcher that was given their number left it

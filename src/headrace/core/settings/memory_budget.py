@@ -11,7 +11,7 @@ So do the weights for followers, but they come last: where they do not fit, ther
 import math
 from typing import NamedTuple
 
-from headrace.core.config import MB, Config
+from headrace.core.settings.config import MB, Config
 
 TRAINER_NODE_SHARE, SIMULATION_NODE_SHARE = 1 / 2, 1 / 4  # of a node's memory, unless run.toml has a figure
 USUAL_NODE_BYTES = 4096 * MB  # where no machine is known

@@ -20,9 +20,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from headrace.core.chunks import chunk_at, chunk_bytes
 from headrace.core.columns import Bytes, checksum
-from headrace.core.files import SLOWEST_BYTES_PER_S
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import (
     FileChunk,
@@ -34,7 +32,9 @@ from headrace.core.messages import (
     Standing,
     Unavailable,
 )
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer.chunks import chunk_at, chunk_bytes
+from headrace.core.transfer.files import SLOWEST_BYTES_PER_S
 
 BEAT_S, SILENT_S = 0.2, 1.0
 SPARE_PLACES = 4  # for followers that cannot reach any child, as when that is behind a firewall

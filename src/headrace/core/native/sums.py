@@ -19,8 +19,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core import int8
 from headrace.core.layout import ModelSpec
+from headrace.core.native import int8
 
 Vector = NDArray[Any]
 
@@ -168,10 +168,10 @@ def _unify_nans(values: Vector) -> None:
         values[np.isnan(values)] = np.nan
 
 
-NATIVE = find_spec("headrace.core._sums") is not None
+NATIVE = find_spec("headrace.core.native._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
-    import_module("headrace.core._sums").run if NATIVE else run_in_numpy
+    import_module("headrace.core.native._sums").run if NATIVE else run_in_numpy
 )
 squares: Callable[[Vector], float] = (
-    import_module("headrace.core._sums").squares if NATIVE else squares_in_numpy
+    import_module("headrace.core.native._sums").squares if NATIVE else squares_in_numpy
 )

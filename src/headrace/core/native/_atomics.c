@@ -65,7 +65,7 @@ static int store_word(PyObject *self, Py_ssize_t index, PyObject *value) {
 
 static PySequenceMethods items = {.sq_item = load_word, .sq_ass_item = store_word};
 static PyTypeObject words_type = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "headrace.core._atomics.Words",
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "headrace.core.native._atomics.Words",
     .tp_basicsize = sizeof(Words),
     .tp_flags = Py_TPFLAGS_DEFAULT,
     .tp_new = create,

@@ -16,8 +16,8 @@ from statistics import median_low
 
 from msgspec import Struct, field
 
-from headrace.core.measures import MOST_FIELDS
-from headrace.core.records import Decision
+from headrace.core.monitoring.measures import MOST_FIELDS
+from headrace.core.stored.records import Decision
 
 WINDOW = 21  # versions, whose median loss is the *level*
 ABOVE_WORST = 3.0  # the ceiling is so many times the highest level that the samples explain,
@@ -44,7 +44,9 @@ class LossWatch(Struct):
     """A fold of the versions' decisions."""
 
     recent: list[float] = field(default_factory=list)
-    ranges: dict[int, tuple[float, float]] = field(default_factory=dict)  # by field: see core/measures.py
+    ranges: dict[int, tuple[float, float]] = field(
+        default_factory=dict
+    )  # by field: see core/monitoring/measures.py
     allowances: dict[int, float] = field(default_factory=dict)  # by field: the square of its recent growth
     worst: float = 0.0
     best: float = 0.0

@@ -17,12 +17,12 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.core import migrations
-from headrace.core.checksums import seal_json
-from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers
-from headrace.core.privacy import check_directory, make_private
+from headrace.core.settings.config import Config, parse_config
+from headrace.core.settings.privacy import check_directory, make_private
+from headrace.core.stored import migrations
+from headrace.core.stored.checksums import seal_json
 
 MIN_SECRET_BYTES = 16
 

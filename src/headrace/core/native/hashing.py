@@ -30,7 +30,7 @@ BATCH_BYTES = 2 << 20  # that a thread takes at a time, since it then needs the 
 LEAST_NATIVE_BYTES = 241  # XXH3 has other algorithms for fewer
 MOST_THREADS = 4  # with the caller's; more would only compete for the memory's bandwidth
 
-_native = import_module("headrace.core._hashes") if find_spec("headrace.core._hashes") else None
+_native = import_module("headrace.core.native._hashes") if find_spec("headrace.core.native._hashes") else None
 NATIVE = bool(_native and _native.usable())
 receive = _native.receive if NATIVE and _native else None  # see _hashes.c
 

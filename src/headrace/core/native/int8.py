@@ -146,7 +146,7 @@ def _mix(words: Any) -> Any:
     return (words ^ (words >> 15 & 0x1FFFF)) * MIXER
 
 
-NATIVE = find_spec("headrace.core._int8") is not None
+NATIVE = find_spec("headrace.core.native._int8") is not None
 run: Callable[[BlockKernel, tuple[Array, ...], Array, float, int], float] = (
-    import_module("headrace.core._int8").run if NATIVE else run_in_numpy
+    import_module("headrace.core.native._int8").run if NATIVE else run_in_numpy
 )

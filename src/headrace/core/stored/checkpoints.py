@@ -6,8 +6,8 @@ from typing import Any, Literal
 from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import has_blown_up
-from headrace.core.records import CommitPointer, KeptCheckpoint
+from headrace.core.monitoring.measures import has_blown_up
+from headrace.core.stored.records import CommitPointer, KeptCheckpoint
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far

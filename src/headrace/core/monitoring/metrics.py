@@ -19,11 +19,11 @@ import msgspec
 from msgspec import Meta, Struct, field
 from pyroaring import BitMap
 
-from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Seconds
-from headrace.core.divergence import LossWatch
-from headrace.core.measures import MOST_METRICS, keep_latest
-from headrace.core.records import (
+from headrace.core.monitoring.divergence import LossWatch
+from headrace.core.monitoring.measures import MOST_METRICS, keep_latest
+from headrace.core.stored import migrations
+from headrace.core.stored.records import (
     NOT_BLOCKED,
     Blocked,
     Commit,

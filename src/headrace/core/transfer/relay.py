@@ -21,7 +21,7 @@ from headrace.core.messages import (
     Message,
     Redirect,
 )
-from headrace.core.records import Phase
+from headrace.core.stored.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
 MOST_SILENT = 4  # links that are kept for a Farewell, or in case they speak, even if no place is free

@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import RetrainRequest
+from headrace.core.stored.records import RetrainRequest
 
 VARIABLE = "HEADRACE_RETRAIN"
 MOST_IDS = 10**9

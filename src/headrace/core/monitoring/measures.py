@@ -32,7 +32,7 @@ Means = Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_l
 PooledMeans = Annotated[
     tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_POOLED_METRICS)
 ]
-# The root mean square of the weights, from a few of them, and 0 in most versions. See core/divergence.py.
+# The root mean square of the weights, from a few of them, and 0 in most versions. See divergence.py.
 WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
 

@@ -18,9 +18,9 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.settings.config import Config
+from headrace.core.settings.run import Run
 
 ATTACHED_DIRECTORY, FIRST_LINK = "attached", "attached-to"
 ENDED_FILE, ENDED_LATELY_FILE = "ended-before", "logs/ended-lately"

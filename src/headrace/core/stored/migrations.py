@@ -24,8 +24,8 @@ import xxhash
 from msgspec import Raw, Struct, inspect, msgpack
 from numpy.typing import NDArray
 
-from headrace.core.checksums import seal_json, unseal_json
-from headrace.core.config import Config, HeldOutDraw
+from headrace.core.settings.config import Config, HeldOutDraw
+from headrace.core.stored.checksums import seal_json, unseal_json
 
 FORMAT = 7
 UNMARKED = 5  # the format of a record that does not say

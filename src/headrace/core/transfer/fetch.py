@@ -9,12 +9,12 @@ from typing import Literal
 
 import xxhash
 
-from headrace.core import files
-from headrace.core.chunks import chunk_at, chunk_bytes
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, WantChunk
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
+from headrace.core.transfer import files
+from headrace.core.transfer.chunks import chunk_at, chunk_bytes
 
 WINDOW = 12  # chunks that have been asked for, and that the caller has not finished with
 

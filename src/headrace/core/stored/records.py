@@ -16,13 +16,13 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
-from headrace.core.checksums import seal_json, unseal_json
-from headrace.core.eras import Kept, Meaning, Recollection, Steps, united
-from headrace.core.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
-from headrace.core.migrations import FORMAT
+from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
 from headrace.core.samples import MAX_COUNT, PutId, Span
+from headrace.core.stored import migrations
+from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.core.stored.eras import Kept, Meaning, Recollection, Steps, united
+from headrace.core.stored.migrations import FORMAT
 
 RECENT_SCORES = 10  # that `status` averages, since each is of only one batch a trainer
 

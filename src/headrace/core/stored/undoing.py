@@ -8,7 +8,7 @@ both go by this. A reader of the ledger, who has every version, comes to the sam
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.core.records import Retraining
+from headrace.core.stored.records import Retraining
 
 MOST_RESTORES = 16  # a score may come so many restores late
 

@@ -8,7 +8,7 @@ import xxhash
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, Unavailable, WantFile
-from headrace.core.records import FileRef
+from headrace.core.stored.records import FileRef
 
 CHUNK_BYTES = 4 << 20
 SILENCE_S = 3.0

@@ -1,0 +1,1 @@
+"""The numbers that people watch: metrics, losses, divergence and timelines."""

@@ -1,0 +1,1 @@
+"""The halves of a transfer that several roles share: files, snapshots, weights and the relay tree."""
