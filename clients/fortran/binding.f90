@@ -3,7 +3,7 @@ module headrace_binding
     use, intrinsic :: iso_c_binding
     implicit none
 
-    integer(c_int), parameter :: abi = 5, finished = 1, aborted = 2, repeat_edge = 1, whole_axis = 2
+    integer(c_int), parameter :: abi = 6, finished = 1, aborted = 2, repeat_edge = 1, whole_axis = 2
     integer, parameter :: max_axes = 8, any_rank = -1, any_member = -1
     integer, parameter :: HEADRACE_OK = 0, HEADRACE_BAD_ARGUMENT = 1, HEADRACE_BAD_RUN = 2, &
                           HEADRACE_WRONG_VERSION = 3, HEADRACE_NOT_OPEN = 4, HEADRACE_NO_RESOURCES = 5

@@ -14,7 +14,7 @@ import numpy as np
 
 from headrace import HeadraceError, Ragged
 
-ABI, BAD_ARGUMENT, FINISHED, ABORTED, WHOLE = 5, 1, 1, 2, 2
+ABI, BAD_ARGUMENT, FINISHED, ABORTED, WHOLE = 6, 1, 1, 2, 2
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c.c_int64 * 8
 

@@ -29,7 +29,7 @@ extern "C" {
 #endif
 #pragma GCC visibility push(default)
 
-#define HEADRACE_ABI 5 /* changes whenever a struct or a call below does */
+#define HEADRACE_ABI 6 /* changes whenever a struct or a call below does */
 #define HEADRACE_MAX_AXES 8
 #define HEADRACE_MAX_TARGETS 256
 #define HEADRACE_ANY_RANK (-1)

@@ -8,7 +8,7 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG8" /* a new one for every change of layout */
+#define RING_MAGIC "HEADRNG9" /* a new one for every change of layout */
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
 enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 118 };
 enum { MOST_ATTACHED = 7, MARKS_BYTES = 16 * 8 * SLOTS };

@@ -15,7 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.native import atomics
 from headrace.core.stored.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG8", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG9", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES, MAX_SLOTS = 4096, 1 << 16
 LEAST_ROOM_MB, STEPS_OF_ROOM = 64, 3  # that a rank uses of its ring, if it may

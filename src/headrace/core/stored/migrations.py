@@ -27,7 +27,7 @@ from numpy.typing import NDArray
 from headrace.core.settings.config import Config, HeldOutDraw
 from headrace.core.stored.checksums import seal_json, unseal_json
 
-FORMAT = 7
+FORMAT = 8
 UNMARKED = 5  # the format of a record that does not say
 NAMES_SAVES = 7  # the first in which a close names its saved samples, and those have each of their uses
 
