@@ -16,6 +16,7 @@ from headrace.protocol.replica.speed import Speed
 from headrace.protocol.replica.supply import Supply
 from headrace.protocol.round.heavy import choose_like_s
 from headrace.stager.samples.batching import Batcher
+from headrace.stager.samples.blocks import count_of
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import MOST_PASSED_OVER
 from tests.protocol.rig import filled
@@ -131,6 +132,22 @@ def test_a_kind_whose_ranks_have_unlike_shapes_still_gets_batches_of_two(shapes,
         node.train((min(SIZES) + max(SIZES)) * BYTE_S)
     assert Counter(len({draw.span for draw in batch}) for batch in batches) == {2: 1200}
     assert node.replays.total() / 2400 == pytest.approx(replay_share, abs=0.05)
+
+
+@pytest.mark.parametrize("replay_share", [0.0, 0.5])
+@pytest.mark.parametrize(("each", "shares"), [(2, 2), (2, 4), (3, 2), (3, 1), (8, 1)])
+def test_nor_does_a_team_or_a_larger_batch_get_a_single_row(each, shares, replay_share, monkeypatch):
+    node, rows = Node(0, each * shares, 400_000_000, replay_share), []
+    node.session.supply.shares, mark_used = shares, node.buffer.mark_used
+    monkeypatch.setattr(
+        node.buffer, "mark_used", lambda *used: (rows.append(count_of(used[0])), mark_used(*used))
+    )
+    for _ in range(600):
+        while node.buffer.ready <= STOCK:
+            node.offer(SIZES[0] * node.random.randint(1, 8), "mesh")
+        node.train(0.0)
+    assert min(rows) >= 2 and not (each == 2 and any(count % 2 for count in rows))
+    assert (len(node.fates) + node.buffer.ready, node.buffer.served) == (node.steps, 0)
 
 
 def test_a_replay_that_waited_for_a_partner_is_not_paired_with_itself():

@@ -81,7 +81,12 @@ class Batcher:
         else:
             self.shortlist.close()
             draws = self._draw_enough(session, fill)
-        draws = self._keep_apart(self._pair_first(draws, fill) if size == FEWEST_SAMPLES else draws)
+        is_alone = size > FEWEST_SAMPLES and form is None and _is_alone(draws)
+        if is_alone and buffer.ready and len(draws) < LENGTH:
+            draws += self._draw_others(size, fill, draws)  # or those that wait would shorten every batch
+        draws = self._keep_apart(
+            self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws
+        )
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
@@ -148,10 +153,13 @@ class Batcher:
         wanted = size if usual >= size else min(size, math.ceil(OVERDRAW * usual) + 1)
         draws = self._take_carried()
         if (missing := wanted - count_of(draws)) > 0:
-            others = without(more := self._draw_more(missing, fill, self._view.host.random), draws)
-            self._buffer.owe_replays(count_of(more) - count_of(others))  # a batch has no replay twice
-            draws += others
+            draws += self._draw_others(missing, fill, draws)
         return self._buffer.top_up(draws, wanted) if session.supply.exact else draws
+
+    def _draw_others(self, size: int, fill: bool, draws: list[Draw]) -> list[Draw]:
+        others = without(more := self._draw_more(size, fill, self._view.host.random), draws)
+        self._buffer.owe_replays(count_of(more) - count_of(others))  # a batch has no replay twice
+        return others
 
     def _pair_first(self, draws: list[Draw], fill: bool) -> list[Draw]:
         """Where a kind has several shapes, a sample that has no partner yet waits for one, within limits."""
@@ -233,6 +241,11 @@ def most_for_a_team(draws: list[Draw], supply: Supply) -> int:
         return count
     sizes = [replace(draw, lo=at, hi=at + 1).nbytes for draw in draws for at in range(draw.lo, draw.hi)]
     return dealable(sizes[:count], supply.shares, size, supply.max_bytes // supply.shares)
+
+
+def _is_alone(draws: list[Draw]) -> bool:
+    """Whether the first sample can share its batch with none of the others."""
+    return bool(draws) and _first_pair(draws)[:1] != (0,)
 
 
 def _first_pair(draws: list[Draw]) -> tuple[int, ...]:
