@@ -24,6 +24,7 @@ from torch.distributed.fsdp import fully_shard
 import headrace
 from check.clients.trainer import Training
 from check.records import Recorder
+from headrace.transport.gate import guard_pytorch
 
 PR_SET_PDEATHSIG = 1
 SIGNALS = (signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP)
@@ -101,6 +102,7 @@ class Teammate(Training):
 
 def _teammate(job: dict[str, Any], number: int, meeting: str, has_begun: mmap.mmap) -> None:
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    guard_pytorch()  # as `headrace guard` would have, had this process not been forked
     torch.seed()
     dist.init_process_group("gloo", f"file://{meeting}", world_size=job["mix"]["team"], rank=number)
     mate = Teammate(job)

@@ -1,5 +1,6 @@
 """An SST writer's ports let a bridge on another machine in, and nobody who lacks the run's secret."""
 
+import os
 import socket
 import struct
 import subprocess
@@ -171,3 +172,25 @@ def test_a_team_under_an_open_torchrun_is_refused_unless_the_user_allows_that(mo
         gate.guard_pytorch()
     monkeypatch.setenv(gate.OPEN_VARIABLE, "1")
     gate.guard_pytorch()
+
+
+OWN_GROUP = """
+import sys, torch, headrace
+from torch.distributed.device_mesh import init_device_mesh
+from headrace.trainer.team.mesh import check_mesh
+torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+for call in headrace.team_mesh, lambda: check_mesh(init_device_mesh("cpu", (1,), mesh_dim_names=("data",))):
+    try:
+        call()
+        print("taken")
+    except headrace.HeadraceError as error:
+        print("refused" if "headrace guard" in str(error) else error)
+"""
+
+
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_a_process_group_that_was_started_outside_the_gate_is_refused(is_guarded):
+    env = (gate.guarded_environment() if is_guarded else dict(os.environ)) | {"GLOO_SOCKET_IFNAME": "lo"}
+    command = [sys.executable, "-c", OWN_GROUP]
+    done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.stdout.split() == ["taken" if is_guarded else "refused"] * 2, done.stderr

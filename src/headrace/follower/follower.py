@@ -26,6 +26,7 @@ from headrace.follower.mailbox import Delivery, collect, contents, tell_scoring
 from headrace.ledger.source import has_successor
 from headrace.transport.blocking import Connection
 from headrace.transport.keepers import ask
+from headrace.transport.machine import dump_no_memory
 
 try:
     from headrace.storage import snapshot
@@ -125,12 +126,14 @@ class Follower:
         """A new random draw of the held-out samples, as `evaluate` gets one. It waits for the network.
 
         It is of at most `size` samples and 64 MB, from one stager. It is `None` while nothing has been held
-        out yet, while the run is out of reach, and once it has closed.
+        out yet, while the run is out of reach, and once it has closed. It turns this process's core dumps
+        off.
         """
         if not 0 < operator.index(size) < 1 << 31:
             raise ValueError("Pass a size of 1 or more.")
         if not self._run.config.training.holds_out:
             raise HeadraceError("This run holds nothing out: set held_out_share in a new run's run.toml.")
+        dump_no_memory()
         give_up_at, empty = time.monotonic() + PATIENCE_S, 0
         while time.monotonic() < give_up_at and empty < MOST_EMPTY_STAGERS:
             run = self._reopened()

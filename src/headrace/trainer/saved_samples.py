@@ -23,6 +23,7 @@ from headrace.ledger.source import Source, await_keepers
 from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in
 from headrace.trainer.batch import Placement
 from headrace.transport.keepers import Replies
+from headrace.transport.machine import dump_no_memory
 
 
 class SavedSpan(NamedTuple):
@@ -49,7 +50,7 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
     was put in `steps`. A ragged field is the tensor of that sample's rows, and a tile has `"@position"`.
 
     Opening it reads the files once, to check them, and warns of any that is damaged. Items are read from the
-    files, which the run's next close replaces.
+    files, which the run's next close replaces. It turns this process's core dumps off.
 
     Args:
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
@@ -70,6 +71,7 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         kind: str | None = None,
         held_out: bool = False,
     ) -> None:
+        dump_no_memory()
         run, use = Run.open(run_dir), Use.EVALUATION if held_out else Use.REPLAY
         folder, self._seed = Folder(run), run.config.run.seed
         try:

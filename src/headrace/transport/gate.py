@@ -24,16 +24,30 @@ MOST_PATIENCE_S = 60
 SEVERAL_NODES = re.compile(r"(torchrun|torch\.distributed\.\w+) .*--nnodes[= ](?!(1:)?1(\s|$))")
 UNLESS = f"or, if nobody else can reach this node, set {OPEN_VARIABLE}=1"
 
+_guards_pytorch = False  # in this process
 
-def guard_pytorch() -> None:
-    """From now on PyTorch's ports in this process, even open ones, let in only this user on this node."""
+
+def guard_pytorch(has_group: bool = False) -> None:
+    """From now on PyTorch's ports in this process let in only this user on this node.
+
+    `has_group` says that a process group has been started already.
+    """
+    global _guards_pytorch
     if library := _library():
-        if "TORCHELASTIC_RUN_ID" in os.environ and library.name not in os.environ.get("LD_PRELOAD", ""):
+        is_preloaded = library.name in os.environ.get("LD_PRELOAD", "")
+        if "TORCHELASTIC_RUN_ID" in os.environ and not is_preloaded:
             raise HeadraceError(
                 "Anybody can command torchrun through its port: "
                 f"run `headrace guard torchrun --standalone ...` on each node {UNLESS}."
             )
+        if has_group and not (is_preloaded or _guards_pytorch):
+            raise HeadraceError(
+                "Anybody could command the process group that this script has started: let "
+                "headrace.team_mesh start it, in place of init_process_group or init_device_mesh; put "
+                f"`headrace guard` before the command; {UNLESS}."
+            )
         _check(ctypes.CDLL(str(library)).headrace_guard_pytorch())
+        _guards_pytorch = True
 
 
 def guard_sst(run: Run, patience_s: float = MOST_PATIENCE_S) -> None:

@@ -64,7 +64,7 @@ def core_waits_s() -> float:
 
 
 def dump_no_memory() -> None:
-    """For a role whose heap holds samples: a core dump would put them on a disk."""
+    """For a process whose heap holds samples: a core dump would put them on a disk."""
     resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
     with contextlib.suppress(OSError):  # the kernel ignores the limit where dumps go to a program
         Path("/proc/self/coredump_filter").write_text("0")

@@ -21,8 +21,9 @@ OLDEST_PYTORCH = "2.11"  # under 2.9, teams of different layouts do not reproduc
 def team_mesh(data: int | None = None, *, device: str | None = None, **others: int) -> DeviceMesh:
     """A `DeviceMesh` of this node's team, for `fully_shard`, `parallelize_module` and `Trainer(mesh=...)`.
 
-    It starts PyTorch's default process group for the team, unless the script has, and chooses each trainer's
-    GPU by `LOCAL_RANK`. A script that was not started as a team is a team of one.
+    It starts PyTorch's default process group for the team, unless the script has done that behind
+    `headrace guard` or a launcher's `--team`. It chooses each trainer's GPU by `LOCAL_RANK`. A script that
+    was not started as a team is a team of one.
 
     Args:
         data: Among how many trainers a batch is divided: the size of the first dimension, `"data"`. The
@@ -37,7 +38,7 @@ def team_mesh(data: int | None = None, *, device: str | None = None, **others: i
     device = device or ("cuda" if torch.cuda.is_available() else "cpu")
     if device not in ("cpu", "cuda"):
         raise ValueError(f'Give team_mesh device="cuda" or device="cpu", not {device!r}.')
-    guard_pytorch()
+    guard_pytorch(dist.is_initialized())
     if not dist.is_initialized():
         _start_group(device)
     size, across = dist.get_world_size(), math.prod(others.values())
@@ -78,7 +79,7 @@ def check_mesh(mesh: Any) -> None:
     _check_pytorch()
     if not isinstance(mesh, DeviceMesh) or "data" not in (mesh.mesh_dim_names or ()):
         raise TypeError('Pass as `mesh` headrace.team_mesh(), or a DeviceMesh with a dimension "data".')
-    guard_pytorch()  # the script may have made the mesh itself
+    guard_pytorch(has_group=True)  # the script may have made the mesh itself
     if mesh.size() != dist.get_world_size():
         raise HeadraceError(
             f"This mesh has {mesh.size()} of the team's {dist.get_world_size()} trainers: pass the Trainer "
