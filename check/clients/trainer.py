@@ -90,7 +90,7 @@ class Training:
             "name": self.job["called"],
             "step_ahead": self.style == "ahead",
             "restart_schedule": self.job["rate"] != FIRST_RATE,
-            "averaged_buffers": ["drift"],
+            "averaged_buffers": {"drift": "mean"},
             "ema_decay": 0.9 if self.mix["ema"] else None,
             "evaluate": self.within(self.evaluate, False) if self.mix["held_out"] else None,
             "on_version": self.within(self.on_version, False),

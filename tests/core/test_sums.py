@@ -151,7 +151,7 @@ def one_round(wire_dtype, clip_norm):
     torch.manual_seed(0)
     model = Counting()
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0, weight_decay=0.1)
-    replica = TorchReplica(model, optimizer, None, clip_norm, wire_dtype, averaged_buffers=["seen"])
+    replica = TorchReplica(model, optimizer, None, clip_norm, wire_dtype, averaged_buffers={"seen": "mean"})
     vectors = np.full((2, replica.spec.elements), np.nan, np.float32)
     for vector, samples in zip(vectors, (257, 3), strict=True):
         model(torch.randn(samples, 4)).square().mean().backward()

@@ -8,10 +8,12 @@ import lightning as L
 import numpy as np
 import pytest
 import torch
+from accelerate.logging import get_logger
 from accelerate.utils import ProjectConfiguration, set_seed
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.utilities import rank_zero_only
+from msgspec.structs import replace
 from torch import nn, optim
 from torchmetrics import SumMetric
 
@@ -23,7 +25,7 @@ from headrace.trainer.frameworks import origin, turns
 from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
 from tests.system.test_lightning_options import QUIET, Module
-from tests.system.test_script_takes_effect import site  # noqa: F401
+from tests.system.test_script_takes_effect import BATCHES, site  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 NO_RUN = SimpleNamespace(options={})
@@ -53,9 +55,6 @@ def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share
             with pytest.raises(HeadraceError, match="step_scheduler_with_optimizer=False"):
                 optimizer.step()
             scheduler.step()
-            accelerator.wait_for_everyone()
-            with pytest.raises(HeadraceError, match="leave out wait_for_everyone"):
-                optimizer.step()
             accelerator.prepare(headrace.RunningNorm(1))
             with pytest.raises(HeadraceError, match="prepare it before the loop"):
                 optimizer.step()
@@ -95,9 +94,25 @@ def test_a_seed_that_is_specific_to_the_device_is_another_in_each_trainer(monkey
     assert len(drawn) == 6
 
 
-def test_the_process_index_is_refused_while_it_is_the_same_in_every_trainer():
-    with pytest.raises(HeadraceError, match="device_specific=True"):
-        torch.manual_seed(headrace.Accelerator().process_index)
+def test_the_process_index_is_refused_to_the_script_but_not_to_accelerate(run, tmp_path, caplog):
+    def check():
+        for holder in accelerator, accelerator.state:
+            with pytest.raises(HeadraceError, match="device_specific=True"):
+                torch.manual_seed(holder.process_index)
+        set_seed(0, device_specific=True)
+        accelerator.print(accelerator.state)
+        get_logger(__name__).warning("a line of the script's", main_process_only=False)
+        accelerator.load_state(accelerator.save_state(tmp_path / "state"))
+
+    accelerator, net = headrace.Accelerator(trainer_options=run.options), nn.Linear(2, 1)
+    _, _, loader = accelerator.prepare(net, optim.SGD(net.parameters()), headrace.Loader(4))
+    check()
+    for _ in loader:
+        check()
+        break
+    check()
+    accelerator.trainer.close()
+    assert caplog.text.count("a line of the script's") == 3
 
 
 @pytest.mark.parametrize("is_main", [True, False])
@@ -114,7 +129,7 @@ def test_what_accelerate_does_in_its_main_process_is_done_by_the_main_trainer(tm
     accelerator.save({}, tmp_path / "saved")
     accelerator.save_model(nn.Linear(1, 1), tmp_path)
     assert (len(calls), len([*tmp_path.iterdir()])) == ((3, 2) if is_main else (0, 0))
-    assert (accelerator.process_index == 0) == accelerator.is_last_process == is_main
+    assert accelerator.is_last_process == is_main
     with pytest.raises(HeadraceError, match="join and leave"):
         _ = accelerator.num_processes
     accelerator._loops = 0  # as after a `break`
@@ -209,25 +224,96 @@ def test_the_trainers_of_one_fit_share_their_best_file_though_each_names_another
     assert (other.best_model_score, later.best_model_score) == (3, None)
 
 
-def test_after_a_break_from_an_iterator_that_is_still_held_a_trainer_has_the_file_that_it_waited_for(
-    run, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(
-        headrace.Accelerator, "_writes_files", lambda self: not self._loops
-    )  # not the main one
+@pytest.fixture
+def waits(run, monkeypatch):
+    """Another trainer is the main one. Gives, for each wait for it, whether it was over before that came."""
+    main, waits = turns.BarrierCount(Run.open(run.options["run"]), 7), []
+    decision = headrace.Trainer._decision.fget
+
+    def wait(is_done, _):
+        waits.append(is_done())
+        main.arrive()
+        return is_done()
+
+    monkeypatch.setattr(headrace.Trainer, "_decision", property(lambda each: replace(decision(each), main=7)))
+    monkeypatch.setattr(turns, "_wait", wait)
+    yield SimpleNamespace(seen=waits, main=main)
+    main.close()
+
+
+def accelerated(run):
     accelerator, net = headrace.Accelerator(trainer_options=run.options), nn.Linear(2, 1)
-    _, _, loader = accelerator.prepare(net, optim.SGD(net.parameters()), headrace.Loader(4))
-    next(batches := iter(loader))
-    accelerator.save(7, tmp_path / "file")
-    assert not (tmp_path / "file").exists()
+    _, optimizer, loader = accelerator.prepare(net, optim.SGD(net.parameters()), headrace.Loader(4))
+
+    def step(batch):
+        accelerator.backward(net(batch["x"]).mean())
+        optimizer.step()
+
+    return accelerator, loader, step
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_after_a_break_accelerate_leaves_the_run_and_waits_for_the_main_trainer(run, waits, is_held):
+    accelerator, loader, step = accelerated(run)
+    step(next(batches := iter(loader)))
+    if not is_held:
+        batches.close()
     accelerator.wait_for_everyone()
-    assert torch.load(tmp_path / "file") == 7
-    accelerator.save(8, tmp_path / "file")
-    batches.close()
-    accelerator.save(9, tmp_path / "file")
+    with accelerator.main_process_first():
+        assert waits.seen == [False, False] and accelerator.trainer.committed >= 1
+    with pytest.raises(HeadraceError, match="leave out wait_for_everyone"):
+        next(batches if is_held else iter(loader))
+
+
+def test_a_script_may_wait_after_each_epoch_if_the_stream_has_ended(run):
+    accelerator, loader, step = accelerated(run)
+    for _ in range(3):
+        for batch in loader:
+            step(batch)
+        accelerator.wait_for_everyone()
+    assert accelerator.is_main_process and accelerator.trainer.version == BATCHES
+
+
+def test_the_main_trainer_is_still_that_once_it_has_waited(run):
+    accelerator, loader, step = accelerated(run)
+    for batch in loader:
+        step(batch)
+        break
     accelerator.wait_for_everyone()
-    assert torch.load(tmp_path / "file") == 9
-    accelerator.trainer.close()
+    assert accelerator.is_main_process
+
+
+@pytest.mark.parametrize("where", ["on_train_end", "after the fit"])
+def test_after_an_early_stop_lightnings_barrier_waits_for_the_main_trainer(run, waits, where, monkeypatch):
+    class Stopping(Module):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = True
+
+        def on_train_end(self):
+            if where == "on_train_end":
+                self.trainer.strategy.barrier()
+                assert self.trainer.strategy.trainer.committed >= 1
+
+    (fitter := run.fitter()).fit(Stopping(), headrace.Loader(4))
+    waits.main.arrive()  # its own fit has ended
+    if where == "after the fit":
+        fitter.strategy.barrier()
+    assert waits.seen == [False]
+    monkeypatch.setattr(turns, "_wait", lambda *_: False)
+    with pytest.raises(HeadraceError, match="leave_timeout_s"):
+        fitter.strategy.barrier()
+
+
+def test_a_main_trainer_that_has_stopped_early_is_waited_for_until_its_barrier(run, waits):
+    stop = LambdaCallback(on_train_batch_end=lambda fitter, *_: setattr(fitter, "should_stop", True))
+    (fitter := run.fitter(callbacks=[stop])).fit(Module(), headrace.Loader(4))
+    path = turns._lock_file(Run.open(run.options["run"]), str(fitter.strategy._progress._id))
+    waits.main.arrive()
+    assert not waits.main._is_behind(path)
+    waits.main.arrive()
+    assert waits.main._is_behind(path)
+    fitter.strategy.barrier()
+    assert not waits.main._is_behind(path)
 
 
 def test_outside_the_loop_a_file_is_left_to_the_main_trainer_once_that_has_saved_it(run, tmp_path):

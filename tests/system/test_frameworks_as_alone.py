@@ -339,7 +339,7 @@ def test_only_the_main_trainer_makes_numbered_checkpoints(run, tmp_path):
     def accelerator(is_main):
         naming = ProjectConfiguration(str(tmp_path), automatic_checkpoint_naming=True)
         made = headrace.Accelerator(project_config=naming)
-        made.trainer = SimpleNamespace(is_main=is_main)
+        made.trainer = SimpleNamespace(is_main=is_main, _decision=SimpleNamespace(main=1))
         return made
 
     main, other = accelerator(True), accelerator(False)
@@ -448,6 +448,38 @@ def test_a_plateau_misses_no_step_at_a_resume_within_an_epoch(run, stop):
     expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=3, max_steps=10)
     assert sorted({*module.moves}) == [step for step in (3, 6, 9) if step >= stop]
     assert torch.equal(module.layer.weight, expected.layer.weight)
+
+
+@pytest.mark.parametrize("stops", [(3, 10), (3, 4, 10), (3, 6, 10)])
+@pytest.mark.parametrize("monitor", ["error", "level"])
+def test_nor_at_a_resume_from_the_very_version_at_which_it_was_due(run, monitor, stops):
+    def plateau(_, optimizer):
+        return [{"scheduler": schedules.ReduceLROnPlateau(optimizer, patience=0), "monitor": monitor}]
+
+    for steps in stops:
+        fitter = run.fitter(limit_train_batches=3, max_steps=steps)
+        fitter.fit(seeded(Validated, plateau), headrace.Loader(4), VALIDATION)
+    expected = alone(seeded(Validated, plateau), VALIDATION, limit_train_batches=3, max_steps=9).trainer
+    assert fitter.lr_scheduler_configs[0].scheduler.last_epoch == 3
+    assert fitter.optimizers[0].param_groups[0]["lr"] == expected.optimizers[0].param_groups[0]["lr"]
+
+
+@pytest.mark.parametrize("monitor", ["mean", "both_epoch", "at the end"])
+def test_a_plateau_on_a_value_of_a_training_epoch_is_refused(run, monitor):
+    class ByEpoch(Module):
+        def training_step(self, batch):
+            self.log("mean", 1.0, on_step=False, on_epoch=True, batch_size=4)
+            self.log("both", 1.0, on_step=True, on_epoch=True, batch_size=4)
+            return super().training_step(batch)
+
+        def on_train_epoch_end(self):
+            self.log("at the end", 1.0)
+
+    def plateau(_, optimizer):
+        return [{"scheduler": schedules.ReduceLROnPlateau(optimizer), "monitor": monitor}]
+
+    with pytest.raises(HeadraceError, match=f"cannot monitor '{monitor}'.*on_step=True"):
+        run.fitter(limit_train_batches=3).fit(ByEpoch(plateau), headrace.Loader(4))
 
 
 def test_a_resume_does_not_validate_before_it_has_trained(run):

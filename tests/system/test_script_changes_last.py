@@ -21,7 +21,9 @@ def run(site):  # noqa: F811
 
 
 @pytest.mark.parametrize("limit", [None, 1])
-@pytest.mark.parametrize(("averaged", "words"), [([], "buffer level"), (["level"], "statistic level")])
+@pytest.mark.parametrize(
+    ("averaged", "words"), [({}, "buffer level"), ({"level": "mean"}, "statistic level")]
+)
 def test_a_buffer_that_a_lightning_hook_sets_between_batches_is_refused(run, limit, averaged, words):
     (module := Module()).register_buffer("level", torch.zeros(()))
     hook = LambdaCallback(on_train_epoch_start=lambda *_: module.level.add_(1))

@@ -105,7 +105,7 @@ class Annealed(nn.Linear):
 
 
 def test_statistics_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(site):
-    trainer = site.trainer(model := Annealed(), averaged_buffers=["seen"])
+    trainer = site.trainer(model := Annealed(), averaged_buffers={"seen": "mean"})
     for go_on in (lambda: next(trainer.batches(4)), trainer.skip):
         model.seen.copy_(next(trainer.batches(4))["x"].sum())
         with pytest.raises(HeadraceError, match="statistic seen was changed"):
@@ -122,7 +122,7 @@ def test_a_statistic_that_is_changed_with_no_step_to_share_it_is_refused(site, w
         if when == "on_version" and version:
             model.seen.zero_()
 
-    trainer = site.trainer(model := Annealed(), averaged_buffers=["seen"], on_version=on_version)
+    trainer = site.trainer(model := Annealed(), averaged_buffers={"seen": "mean"}, on_version=on_version)
     batches = ahead(trainer.batches(4), int(when == "with a batch fetched"))
     with pytest.raises(HeadraceError, match="statistic seen was changed"):
         trainer.step(backward(model, batch := next(batches)), batch)
@@ -132,7 +132,7 @@ def test_a_statistic_that_is_changed_with_no_step_to_share_it_is_refused(site, w
     assert (trainer.version, model.seen) == (1, 4)
 
 
-@pytest.mark.parametrize(("averaged", "named"), [([], "seen"), (["seen"], "temperature")])
+@pytest.mark.parametrize(("averaged", "named"), [({}, "seen"), ({"seen": "mean"}, "temperature")])
 def test_a_buffer_that_is_not_averaged_may_not_change_outside_the_step(site, averaged, named):
     trainer = site.trainer(model := Annealed(), averaged_buffers=averaged)
     batch = next(trainer.batches(4))
@@ -149,7 +149,7 @@ def test_statistics_and_hooks_count_only_the_batches_that_are_applied(site, pref
         model.temperature += trainer.version
 
     model, scaler = Annealed(), torch.amp.GradScaler("cpu")
-    trainer = site.trainer(model, scaler=scaler, averaged_buffers=["seen"], after_step=anneal)
+    trainer = site.trainer(model, scaler=scaler, averaged_buffers={"seen": "mean"}, after_step=anneal)
     loader = headrace.Loader(4, lambda batch: batch["x"], prefetch=prefetch, trainer=trainer)
     batches = iter(loader)
     for applied, fate in enumerate(["missed", "skipped", "refused", "left"], start=1):

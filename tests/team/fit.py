@@ -28,11 +28,11 @@ class Module(pl.LightningModule):
 
     def validation_step(self, x):
         self.log("score", loss_of(self.net, x))
-        self.log("last ones", float(self.script.is_last), reduce_fx="sum", sync_dist=True)
+        self.log("last ones", float(self.script.is_last), reduce_fx="max", sync_dist=True)
         self.log("cases", float(len(x)), reduce_fx="sum", sync_dist=True)
         self.count.update(len(x))
         self.log("counted", self.count)
-        assert self.all_gather(float(self.script.is_last)).sum() == 1
+        assert self.all_gather(float(len(x))).sum() == 2
 
     def on_validation_end(self):
         assert self.trainer.callback_metrics["last ones"] == 1
@@ -42,7 +42,9 @@ class Module(pl.LightningModule):
 def fit(script):
     folder = script.folder / "lightning"
     lightning = pl.Trainer(
-        strategy=headrace.LightningTeamStrategy(script.mesh, averaged_buffers=["*level"]),
+        strategy=headrace.LightningTeamStrategy(
+            script.mesh, validation="whole", averaged_buffers={"*level": "mean"}
+        ),
         gradient_clip_val=script.mix.clip_norm,
         callbacks=[pl.pytorch.callbacks.ModelCheckpoint(folder, monitor="score", save_top_k=2)],
         val_check_interval=3,

@@ -36,8 +36,8 @@ class Interrupted:
         if output.requires_grad:
             output.register_hook(lambda _: self.strike("backward"))
 
-    def close(self):
-        (trainer := self.get_trainer()).close()
+    def close(self, **options):
+        (trainer := self.get_trainer()).close(**options)
         note(self.script.folder, closed=trainer.version, committed=trainer.committed)
 
     def on_version(self, version, _how):
@@ -58,11 +58,11 @@ class Interrupted:
             raise ZeroDivisionError
         if case.way == "close":
             self.close()
-        elif case.way == "except":
+        elif case.way in ("except", "except ok"):
             try:
                 raise ZeroDivisionError
             except ZeroDivisionError:
-                self.close()
+                self.close(ok=case.way == "except ok")
         elif case.way == "busy":  # for longer than a stand-in waits
             (closer := threading.Thread(target=self.close)).start()
             closer.join(1.4 * board.GRACE_LOOKS * board.LOOK_EVERY_S)
@@ -80,7 +80,7 @@ def train(case, script):
     if case.loop == "lightning":
         from tests.team.fit import Module, pl
 
-        options = {"averaged_buffers": ["*level"], "on_version": interrupted.on_version}
+        options = {"averaged_buffers": {"*level": "mean"}, "on_version": interrupted.on_version}
         strategy = headrace.LightningTeamStrategy(script.mesh, **options)
         interrupted.get_trainer = lambda: strategy.trainer
         fitter = pl.Trainer(strategy=strategy, max_epochs=-1, logger=False, enable_checkpointing=False)

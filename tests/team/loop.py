@@ -51,7 +51,7 @@ class Script:
             mesh=self.mesh,
             clip_norm=self.mix.clip_norm,
             ema_decay=self.mix.ema_decay,
-            averaged_buffers=["level"],
+            averaged_buffers={"level": "mean"},
             evaluate=self.loss,
             **options,
         )

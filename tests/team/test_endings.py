@@ -1,35 +1,17 @@
 """Teammates draw alike, and each one's loop ends as the first to leave has ended."""
 
-import subprocess
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import torch
 import torch.distributed as dist
 
 import headrace
-from headrace.trainer.team.board import WISH, Wish
 from tests.team.loop import note
 from tests.team.mixes import Mix
 from tests.team.rig import Rig
-
-IN_DOUBT = """
-import atexit, sys, numpy as np
-from headrace.trainer.team import board, lockstep
-own = board.Board.__new__(board.Board)
-own._own = np.memmap(sys.argv[1], np.int64, "w+", shape=4)
-own.wish = board.Wish.IN_DOUBT
-atexit.register(lockstep._settle_doubt, own)
-sys.exit(int(sys.argv[2]))
-"""
-
-
-@pytest.mark.parametrize(("status", "wish"), [(0, Wish.CLOSED), (1, Wish.FAILED)])
-def test_a_close_with_an_error_at_hand_is_judged_by_the_exit_status(tmp_path, status, wish):
-    assert subprocess.call([sys.executable, "-c", IN_DOUBT, tmp_path / "row", str(status)]) == status
-    assert memoryview((tmp_path / "row").read_bytes()).cast("q")[WISH] == wish
 
 
 def transform_the_same_rows(script):
@@ -62,6 +44,23 @@ def evaluate_beside_one_trainers_thread(script):
     note(script.folder, ended=True)
 
 
+def close_with_an_exception_at_hand(error, is_failure, script):
+    """The one that closes outlives the other's loop, so its exit cannot be what tells."""
+    trainer, raised = script.join(), None
+    try:
+        for count, batch in enumerate(trainer.batches(2)):
+            script.step(batch)
+            if script.is_last and count == 3:
+                raise error
+    except headrace.HeadraceError as caught:
+        raised = str(caught)
+    except type(error):
+        trainer.close()
+    dist.barrier()
+    assert "ok=True" in raised if is_failure and not script.is_last else raised is None
+    note(script.folder, ended=True)
+
+
 def close_as_a_batch_begins(script):
     trainer = script.join()
     for count, batch in enumerate(trainer.batches(2)):
@@ -79,9 +78,12 @@ def close_as_a_batch_begins(script):
         ("tp2", evaluate_beside_one_trainers_thread),
         ("fsdp2", evaluate_beside_one_trainers_thread),
         ("ddp2", close_as_a_batch_begins),
+        ("ddp2", partial(close_with_an_exception_at_hand, ValueError(), True)),
+        ("ddp2", partial(close_with_an_exception_at_hand, KeyboardInterrupt(), True)),
+        ("ddp2", partial(close_with_an_exception_at_hand, SystemExit(0), False)),
     ],
 )
-def test_both_loops_end_with_no_error(tmp_path, layout, main):
+def test_both_loops_end_as_their_script_expects(tmp_path, layout, main):
     rig = Rig(tmp_path, Mix())
     with rig.running():
         assert (team := rig.start(layout, main)).ends() == [0, 0], "\n".join(team.logs())

@@ -15,6 +15,14 @@ from tests.team.interruptions import Case, train
 from tests.team.mixes import Mix
 from tests.team.rig import Rig
 
+ENDED = {
+    "close": 2,
+    "thread": 2,
+    "except ok": 2,
+    "except": 1,
+    "busy": 2,
+    "SIGUSR1": 1,
+}  # loops, with no error
 CASES = {
     "plain2": [
         Case("batches", "SIGUSR1", "forward", 1),  # whose handler closes, and then dies
@@ -22,7 +30,8 @@ CASES = {
         Case("batches", "close", "on_version", 1),
         Case("batches", "close", "evaluate", 0),
         Case("batches", "raise", "between", 1),
-        Case("batches", "except", "between", 0),
+        Case("batches", "except ok", "between", 0),
+        Case("batches", "except", "between", 1),  # which is a failure, in its own loop too
         Case("batches", "busy", "forward", 0),
     ],
     "fsdp2": [
@@ -52,7 +61,7 @@ def test_an_interrupted_team_commits_what_it_holds(tmp_path, kind):
             held = max((row.get("held", 0) for row in notes), default=0)
             assert headrace.Ledger.open(rig.directory).committed >= held > 0, f"{case}\n{told}"
             closes = [row["committed"] >= row["closed"] for row in notes if "closed" in row]
-            ended = {"close": 2, "thread": 2, "except": 2, "busy": 2, "SIGUSR1": 1}.get(case.way, 0)
+            ended = ENDED.get(case.way, 0)
             assert closes == [True] * bool(ended), f"{case}\n{told}"
             if (case.loop, case.way) != ("lightning", "SIGUSR1"):  # its next collective finds a dead teammate
                 assert sum("ended" in row for row in notes) == ended, f"{case}\n{told}"

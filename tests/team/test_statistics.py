@@ -16,11 +16,14 @@ def sees_values_of_its_own(script):
     norm, weight = headrace.RunningNorm(1), nn.Linear(1, 1)
     forward = model = nn.Sequential(norm, weight)
     weight.register_forward_pre_hook(lambda _, inputs: torch.ones_like(*inputs))  # the same gradient in all
+    weight.register_buffer("peak", torch.zeros(()))
     if script.kind == "ddp":
         forward = nn.parallel.DistributedDataParallel(model)
-    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), mesh=script.mesh)
+    options = {"mesh": script.mesh, "averaged_buffers": {"1.peak": "max"}}
+    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), **options)
     for _ in trainer.batches(2, exact=True):
         for part in (values := VALUES[dist.get_rank()]).view(2, 2, 1):
+            weight.peak.clamp_(min=part.max())
             trainer.backward(forward(part).mean())
         if trainer.step(values.mean(), metrics={"first": values[0]}).applied:
             break
@@ -41,6 +44,7 @@ def test_each_trainers_part_counts(tmp_path, layout):
     saved = headrace.Ledger.open(rig.directory).state_dict()
     statistics = [float(saved[f"0.{name}"]) for name in ("minimum", "maximum", "mean", "variance")]
     assert statistics == pytest.approx([-8, 300, 100, float(VALUES.var(correction=0))])
+    assert saved["1.peak"] == 300
     assert [row["pooled"] for row in rig.notes()] == [{"loss": 100, "first": 46}] * 2
 
 

@@ -81,7 +81,7 @@ class Mix:
                 *(self.model, self.optimizer, self.scheduler, self.clip_norm),
                 step_ahead=ahead,
                 ema_decay=self.ema_decay,
-                averaged_buffers=["drift"],
+                averaged_buffers={"drift": "mean"},
                 hooks=StepHooks(self._before, self._after) if self.has_hooks else StepHooks(),
             )
             self.scaling = Scaling(self.scaler, self.optimizer)

@@ -61,7 +61,7 @@ def make(build=mlp, optimizer=optim.Adam, scheduler=lambda o: None, seed=0, clip
     torch.manual_seed(seed)
     model = build()
     made = optimizer(model.parameters(), lr=0.01)
-    averaged = STATISTICS & model.state_dict().keys()
+    averaged = dict.fromkeys(STATISTICS & model.state_dict().keys(), "mean")
     return model, TorchReplica(model, made, scheduler(made), clip_norm, averaged_buffers=averaged)
 
 

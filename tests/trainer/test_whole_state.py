@@ -150,7 +150,10 @@ def test_a_forward_pass_on_another_thread_does_not_get_into_a_save():
             model.steps = model.steps + passes.pop()
 
     (model := nn.Linear(2, 2)).register_buffer("steps", torch.zeros(()))
-    replica, passes = TorchReplica(model, optim.Adam(model.parameters()), averaged_buffers=["steps"]), []
+    replica, passes = (
+        TorchReplica(model, optim.Adam(model.parameters()), averaged_buffers={"steps": "mean"}),
+        [],
+    )
     model.register_state_dict_pre_hook(pass_once)
     expected, room = replica.save(), np.empty(1 << 20, np.uint8)
     passes += [1, 1]  # while its entries are checked, and while they are read

@@ -20,7 +20,7 @@ MOST_RANGES, MOST_FIELDS = 8, 256  # in one message, and in a run
 
 MetricName = Annotated[str, Meta(min_length=1, max_length=LONGEST_METRIC_NAME)]
 MetricValue = Annotated[float, Meta(ge=-LARGEST_METRIC, le=LARGEST_METRIC)]
-# By place among a model's running extremes (see trainer/state/normalization.py). Only new records are listed.
+# By place among a model's maxima and minima: see `Extreme` in trainer/state/buffers.py.
 Maxima = Annotated[
     tuple[tuple[Annotated[int, Meta(ge=0, lt=MOST_MAXIMA)], float], ...], Meta(max_length=MOST_MAXIMA)
 ]

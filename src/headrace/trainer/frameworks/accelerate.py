@@ -185,12 +185,13 @@ class _PreparedLoader:
     def __iter__(self) -> Iterator[Any]:
         accelerator = self._accelerator
         accelerator.trainer = accelerator.trainer or accelerator._make_trainer()
-        accelerator._has_not_waited = False
+        accelerator._refuse_after_waiting()
         accelerator._loops += 1
         try:
             for _, item in self._loader.with_batches(accelerator.trainer):
-                accelerator._loss, accelerator._left_saves = 0.0, []
+                accelerator._loss = 0.0
                 yield item
+                accelerator._refuse_after_waiting()
         finally:
             accelerator._loops -= 1
 
@@ -249,7 +250,7 @@ class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[
         if accelerator.trainer is None:
             raise HeadraceError("This step has no batch from Headrace: loop over a prepared headrace.Loader.")
         accelerator._check_no_new_model()
-        accelerator._check_has_waited()
+        accelerator._refuse_after_waiting()
         has_plateau = any(isinstance(each.scheduler, ReduceLROnPlateau) for each in accelerator._schedulers)
         if accelerator._is_schedule_owed and not has_plateau:
             raise HeadraceError(

@@ -21,6 +21,11 @@ from headrace.trainer.loop.trainer import Trainer
 
 # By these, Accelerate would take the trainers for a process group, which no member may leave or join.
 GROUP_VARIABLES = ("LOCAL_RANK", "WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE")
+_NO_INDEX = (
+    "accelerator.process_index has no answer, since trainers join and leave: to seed them apart, call "
+    "accelerate.utils.set_seed(seed, device_specific=True); to choose one, ask is_main_process; and to name "
+    "this one in the loop, use accelerator.trainer.id."
+)
 _USE_METRICS = (
     'call optimizer.step(metrics={"name": value}), and read the mean from accelerator.trainer.metrics. In a '
     "validation, leave the call out, as each trainer runs the whole of that"
@@ -47,6 +52,16 @@ class _ProcessIndex(int):
     __radd__ = __add__
 
 
+class _State(AcceleratorState):  # type: ignore[misc]
+    """`accelerator.state`, where a script may look for the same number."""
+
+    @property
+    def process_index(self) -> int:
+        if not is_called_by("accelerate"):
+            raise HeadraceError(_NO_INDEX)
+        return 0
+
+
 class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     clip_grad_norm_ = _refused("clip_grad_norm_", 'clip the mean, by trainer_options={"clip_norm": 1.0}')
     clip_grad_value_ = _refused("clip_grad_value_", 'clip the mean, in trainer_options={"before_step": clip}')
@@ -65,12 +80,12 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         self._progress: BarrierCount | None = None
         self._saved_versions: SavedVersions | None = None
         self._loops = 0  # over a Loader, that are under way
-        self._left_saves: list[Callable[[], None]] = []  # to the main trainer, since the latest batch came
-        self._has_not_waited = False  # though the script asked it to, since the latest loop began
+        self._has_left_to_wait = False  # for the main trainer, before the stream's end
         self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
         with _hidden(GROUP_VARIABLES):
             super().__init__(*arguments, **options)
         PartialState().process_index = AcceleratorState().process_index = _ProcessIndex()  # for `set_seed`
+        self.state.__class__ = _State
 
     @property
     def is_main_process(self) -> bool:
@@ -79,7 +94,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         So it is after the loop, if the last version came from a checkpoint and so names no main trainer.
         """
         trainer = self.trainer
-        return trainer is None or trainer.is_main or (self._is_over and not trainer._decision.main)
+        is_after_loop = self._is_over or not self._loops
+        return trainer is None or trainer.is_main or (is_after_loop and not trainer._decision.main)
 
     is_last_process = should_save_model = is_main_process
 
@@ -89,15 +105,9 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def process_index(self) -> int:
-        if is_called_by("accelerate"):
-            return 0
-        if self.trainer is None:
-            raise HeadraceError(
-                "accelerator.process_index would be 0 in every trainer before the loop: to seed them apart, "
-                "call accelerate.utils.set_seed(seed, device_specific=True), and to guard set-up, ask "
-                "is_main_process."
-            )
-        return int(not self.is_main_process)
+        if not is_called_by("accelerate"):
+            raise HeadraceError(_NO_INDEX)
+        return 0
 
     @property
     def local_process_index(self) -> int:
@@ -191,13 +201,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
                 if not is_mains or self.project_configuration.save_on_each_node:
                     write()
         elif self._writes_files():
-            self._write_in_turn(turn, write)
-        elif self._loops:
-            self._left_saves.append(partial(self._write_in_turn, turn, write))
-
-    def _write_in_turn(self, turn: str, write: Callable[[], None]) -> None:
-        with self._taking_turns(turn):
-            write()
+            with self._taking_turns(turn):
+                write()
 
     def _writes_files(self) -> bool:
         """All do if the version names no main trainer."""
@@ -207,21 +212,23 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         return self.is_local_main_process if on_each_node else self.is_main_process
 
     def _await_main(self) -> None:
-        """Before the loop each trainer is the main one, and so has nobody to wait for."""
-        if self.trainer and self._progress and self._is_over:
-            self._progress.barrier(self.trainer._decision.main)
-        else:
-            self._has_not_waited = True
-            # It may have left its loop unseen, and be about to read those files.
-            while self._loops and self._left_saves:
-                self._left_saves.pop(0)()
+        """Before the loop each trainer is the main one, and so has nobody to wait for.
 
-    def _check_has_waited(self) -> None:
-        """At the next step, since only that shows that the script had not left its loop."""
-        if self._has_not_waited:
+        One that waits before the stream's end leaves the run first, or the main one might wait for it.
+        """
+        if self.trainer and self._progress:
+            main_id = self.trainer._decision.main
+            if not self._is_over:
+                self._has_left_to_wait = True
+                self.trainer.close()
+            self._progress.barrier(main_id)
+
+    def _refuse_after_waiting(self) -> None:
+        if self._has_left_to_wait:
             raise HeadraceError(
-                "No trainer waits for another in the loop: leave out wait_for_everyone and "
-                "main_process_first there. Each holds a whole version, so the main one can save at any time."
+                "This trainer has left the run to wait for the main one, so it cannot train on: leave out "
+                "wait_for_everyone and main_process_first in the loop and between epochs. Each trainer holds "
+                "a whole version, so the main one can save at any time."
             )
 
     def _opens_trackers(self) -> bool:

@@ -6,6 +6,7 @@ clipping and the schedulers. Lightning's count of steps is set to the version, a
 trainer is the main one. journal/frameworks.md has the reasons.
 """
 
+import logging
 import os
 import signal
 from collections import deque
@@ -40,6 +41,8 @@ try:
     from headrace.trainer.frameworks.lightning_values import LoggedValues
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
+
+log = logging.getLogger(__name__)
 
 # In a checkpoint of Lightning's: see origin.py.
 RUN_KEY, BEGAN_WITH_KEY = "headrace_run", "headrace_began_with"
@@ -229,23 +232,32 @@ class LightningStrategy(RankedStrategy):
         try:
             self._end_set_up()
             if trainer:
-                trainer.close()  # first, since Lightning moves the model off its GPU
+                trainer.close(ok=not self._has_failed)  # first, since Lightning moves the model off its GPU
                 self.trainer = None
             super().teardown()
             if trainer and lists and not self._has_failed:
                 if self.is_global_zero:
                     lists.refresh()
                     lists.publish(trainer.version)
-                if self._has_ended_for_all:
-                    self._await_main()
+                self._end_fit()
                 self._share_lists(trainer.version)
         finally:
             callbacks = lightning.callbacks  # type: ignore[attr-defined]
             for hooks in [each for each in callbacks if isinstance(each, FirstCallback)]:
                 callbacks.remove(hooks)
                 hooks.release()
-            if self._progress and not self._has_ended_for_all:
+            if self._progress and self._has_failed:
                 self._progress.close()
+
+    def _end_fit(self) -> None:
+        """A barrier for the main trainer's last lists. Every fit passes it, so that all count alike."""
+        if self._has_ended_for_all:
+            try:
+                self._await_main()
+            except HeadraceError:  # the script has not asked to wait, and this fit has succeeded
+                log.warning("Going on without the main trainer, whose files may not be whole.")
+        elif self._progress:
+            self._progress.arrive()
 
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer

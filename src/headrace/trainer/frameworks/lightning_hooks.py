@@ -33,6 +33,8 @@ class FirstCallback(pl.Callback):
         self._step = lightning.global_step
 
     def on_train_batch_start(self, lightning: pl.Trainer, *_: Any) -> None:
+        if schedules := self._strategy._schedules:
+            schedules.is_behind = self._batches < lightning.global_step
         if self._lacks_a_score(lightning):
             _validate(lightning)
             self._strategy._values.begin_batch(lightning)
@@ -91,8 +93,8 @@ class FirstCallback(pl.Callback):
 
         Not before its first batch: a validation's hooks may count on what a training step has logged.
         """
-        schedules, is_behind = self._strategy._schedules, 0 < self._batches < lightning.global_step
-        if not (schedules and is_behind and self._validated_at < 0 and (due := schedules.due_monitors())):
+        schedules, may_validate = self._strategy._schedules, self._batches and self._validated_at < 0
+        if not (schedules and schedules.is_behind and may_validate and (due := schedules.due_monitors())):
             return False
         return bool(self._strategy.reduce_boolean_decision(not due <= lightning.callback_metrics.keys()))
 

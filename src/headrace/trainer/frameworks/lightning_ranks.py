@@ -75,13 +75,18 @@ class RankedStrategy(SingleDeviceStrategy):
 
     def barrier(self, *_: Any, **__: Any) -> None:
         if self._progress and not (self._is_setting_up or is_called_by("lightning")):
-            trainer, loop = self.trainer, self._module.trainer.fit_loop
-            if trainer and (trainer._outstanding.batches if self._is_over else not loop.done):
+            if self._trains_on():
                 refusals.refuse_waiting("barrier")
-            if self._has_ended_for_all:
-                self._await_main()
+            self._await_main()
+
+    def _trains_on(self) -> bool:
+        trainer, loop = self.trainer, self._module.trainer.fit_loop
+        return bool(trainer and (trainer._outstanding.batches if self._is_over else not loop.done))
 
     def _await_main(self) -> None:
+        """One that has stopped early leaves the run first, or the main one might wait for it."""
+        if self.trainer and not self._has_ended_for_all:
+            self.trainer.close()
         if self._progress:
             self._progress.barrier(self._main_id, lambda: self._module.trainer.received_sigterm)
 

@@ -36,11 +36,26 @@ def check_supported(module: pl.LightningModule) -> None:
 
 def check_logged(lightning: pl.Trainer) -> None:
     """A value that is logged by the epoch is only synced at its end, which may be the stream's."""
+    watched = {config.monitor for config in lightning.lr_scheduler_configs if config.reduce_on_plateau}
     for logged in (lightning._results or {}).values():
+        if logged.meta.on_epoch and (name := logged.meta.forked_name(on_step=False)) in watched:
+            raise HeadraceError(
+                f"ReduceLROnPlateau cannot monitor {name!r}, since a value of a training epoch is in no "
+                "checkpoint, and a resume would lose it: monitor one that a validation logs, or one that "
+                "training_step logs with on_step=True."
+            )
         if logged.meta.sync.should and not logged.meta.sync.rank_zero_only:
             refuse_collective(f"self.log({logged.meta.name!r}, ..., sync_dist=True)")
         if isinstance(metric := logged.value, Metric) and logged.meta.on_epoch and metric.sync_on_compute:
             _refuse_metric()
+
+
+def metrics_of(module: pl.LightningModule) -> list[Metric]:
+    """Those of TorchMetrics in the module and in its callbacks."""
+    callbacks = module.trainer.callbacks  # type: ignore[attr-defined]
+    roots = [module, *(value for callback in callbacks for value in vars(callback).values())]
+    layers = [layer for root in roots if isinstance(root, Module) for layer in root.modules()]
+    return [layer for layer in layers if isinstance(layer, Metric)]
 
 
 class WatchedMetrics:
@@ -50,10 +65,7 @@ class WatchedMetrics:
     """
 
     def __init__(self, module: pl.LightningModule) -> None:
-        callbacks = module.trainer.callbacks  # type: ignore[attr-defined]
-        roots = [module, *(value for callback in callbacks for value in vars(callback).values())]
-        layers = [layer for root in roots if isinstance(root, Module) for layer in root.modules()]
-        metrics = [layer for layer in layers if isinstance(layer, Metric)]
+        metrics = metrics_of(module)
         self._own = [(each, each.distributed_available_fn, each.dist_sync_fn) for each in metrics]
         self._counts: list[int] = []
 

@@ -4,7 +4,8 @@ A scheduler is part of the replica, so it may depend on nothing but the saved st
 
 Lightning steps a plateau after the validation that follows a step, and by then that version is decided. So
 each trainer sends the monitored value with its next gradient, and the plateau is stepped just before the
-optimizer takes that one: the weights then move as they would in Lightning alone.
+optimizer takes that one: the weights then move as they would in Lightning alone. If that gradient
+brings no value, as the first of a resume does not, the step is *owed*, which is part of the saved state.
 """
 
 import logging
@@ -45,6 +46,8 @@ class Schedules:
         self._schedulers = [config.scheduler for config in configs]  # for `schedulers.parts_of`
         self._intervals = [_versions_between_steps(config, module.trainer) for config in configs]
         self._unseen: set[str] = set()
+        self._owed: list[int] = []  # places in `_late`
+        self.is_behind = False  # this trainer has missed versions, so a step may be owed for its sake
         self.last_epoch = 0  # PyTorch's name for the count of steps
         for config in configs:
             config.frequency = sys.maxsize  # Lightning still monitors and saves it, but never steps it
@@ -62,15 +65,14 @@ class Schedules:
         The arguments are what had been logged before this batch, what has been by now, and which of that is
         news.
         """
-        late = {
-            _plateau_name(c.monitor): before[c.monitor] for c in self._due(self._late) if c.monitor in before
-        }
+        late = {_plateau_name(name): before[name] for name in sorted(self.due_monitors() & before.keys())}
         watched = [c.monitor for c, _ in self._prompt if c.reduce_on_plateau and c.monitor in now]
         return late | {name if name in new else _plateau_name(name): now[name] for name in watched}
 
     def due_monitors(self) -> set[str]:
         """What the plateaus watch that are to step by an earlier value with the next version."""
-        return {config.monitor for config in self._due(self._late)}
+        owed = [self._late[at][0] for at in self._owed if self.is_behind]
+        return {config.monitor for config in (*self._due(self._late), *owed)}
 
     def step(self) -> None:
         self.last_epoch += 1
@@ -78,13 +80,18 @@ class Schedules:
             self._step_one(config, [config.monitor, _plateau_name(config.monitor)])
 
     def step_late(self) -> None:
-        for config in self._due(self._late):
-            self._step_one(config, [_plateau_name(config.monitor)])
+        due, owed = self._due(self._late), []
+        for at, (config, _) in enumerate(self._late):
+            is_due = at in self._owed or any(config is each for each in due)
+            if is_due and not self._step_one(config, [_plateau_name(config.monitor)]):
+                owed.append(at)
+        self._owed = owed
 
     def _due(self, timed: list[tuple[Any, int]]) -> list[Any]:
         return [config for config, interval in timed if self.last_epoch and not self.last_epoch % interval]
 
-    def _step_one(self, config: Any, names: list[str]) -> None:
+    def _step_one(self, config: Any, names: list[str]) -> bool:
+        """Returns whether there was a value."""
         decision = decision_being_applied()
         metrics = dict(decision.metrics) if decision else {}
         value = next((metrics[name] for name in names if name in metrics), None)
@@ -95,6 +102,7 @@ class Schedules:
         elif decision and decision.samples and config.monitor not in self._unseen:
             self._unseen.add(config.monitor)
             log.warning("A scheduler stands still until %r is logged.", config.monitor)
+        return value is not None
 
     def _call_module(self, scheduler: Any, value: float | None) -> None:
         with self._counters_at(self.last_epoch):
@@ -115,10 +123,12 @@ class Schedules:
 
     def state_dict(self) -> dict[str, Any]:
         states = [(type(c.scheduler).__name__, c.scheduler.state_dict()) for c in self._configs]
-        return {"last_epoch": self.last_epoch, "intervals": self._intervals, "schedulers": states}
+        owed = {"owed": self._owed} if self._owed else {}  # a state of format 7 must keep its digest
+        return {"last_epoch": self.last_epoch, "intervals": self._intervals, "schedulers": states, **owed}
 
     def load_state_dict(self, saved: dict[str, Any]) -> None:
         self.last_epoch = saved["last_epoch"]
+        self._owed = [*saved.get("owed", [])]
         for config, (_, state) in zip(self._configs, saved["schedulers"], strict=True):
             optimizing.load_scheduler(config.scheduler, state)
 

@@ -6,7 +6,7 @@ are shared there, as under DDP. Its checkpoints have whole tensors, and are the 
 
 import copy
 from collections.abc import Mapping
-from typing import Any, cast
+from typing import Any, Literal, cast
 
 import torch
 import torch.distributed as dist
@@ -26,30 +26,36 @@ class LightningTeamStrategy(LightningStrategy):
     """Makes a Lightning `Trainer` one of a team: pass it as `strategy`.
 
     `mesh` is from `headrace.team_mesh`. Shard the module over it in `configure_model`, or leave it whole.
+    `validation` says how a synced sum, `all_gather` and TorchMetrics count in a validation or a test:
+    `"whole"` if each teammate runs all of it, so that it counts once, or `"divided"` if each runs a part.
     `options` are those of `headrace.Trainer`.
     """
 
-    def __init__(self, mesh: DeviceMesh, **options: Any) -> None:
+    def __init__(
+        self, mesh: DeviceMesh, *, validation: Literal["whole", "divided"] | None = None, **options: Any
+    ) -> None:
         check_mesh(mesh)
         super().__init__(**options)
         self._options["mesh"], self._number_in_team = mesh, dist.get_rank()
         self.global_rank = self.local_rank = self._number_in_team  # only the first calls `prepare_data`
-        self._validation = TeamValidation(mesh.size() // mesh["data"].size())
-        self._wants_sampler = False
+        self._validation = TeamValidation(validation)
+        self._has_been_set_up = False
 
     def setup_environment(self) -> None:
-        self._wants_sampler |= self._module.trainer._accelerator_connector.use_distributed_sampler
+        connector = self._module.trainer._accelerator_connector
+        if not (connector.use_distributed_sampler or self._has_been_set_up):  # which then turns it off
+            self._validation.declared = self._validation.declared or "divided"  # as it means under DDP
+        self._has_been_set_up = True
         super().setup_environment()
 
     def setup(self, trainer: Any) -> None:
         super().setup(trainer)
-        if self._wants_sampler:
-            trainer.callbacks.insert(1, self._validation)
+        trainer.callbacks.insert(1, self._validation)
 
     def teardown(self) -> None:
         lightning: Any = self._module.trainer
         lightning.callbacks[:] = [each for each in lightning.callbacks if each is not self._validation]
-        self._validation.release(self._module)
+        self._validation.release()
         super().teardown()
 
     def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
@@ -63,15 +69,21 @@ class LightningTeamStrategy(LightningStrategy):
         """This and the next are over the team in a validation, which its trainers may share."""
         if self._module.trainer.training:
             return super().reduce(tensor, *arguments, **options)
-        is_logged_sum = options.get("reduce_op") == "sum" and is_called_by("lightning")
-        if is_logged_sum and "group" in options and self._validation.is_repeated(tensor, options["group"]):
-            return tensor * self._validation.sharers
+        given = dict(zip(("group", "reduce_op"), arguments, strict=False)) | options
+        how = given.get("reduce_op", "mean")
+        is_sum = how.lower() == "sum" if isinstance(how, str) else how is None or how == dist.ReduceOp.SUM
+        is_scripts = "group" in given or not is_called_by("lightning")  # Lightning sums loaders' lengths
+        if is_sum and is_scripts and self._counts_once(given.get("group")):
+            return self.all_gather(tensor)[0] if isinstance(tensor, torch.Tensor) else tensor
         return DDPStrategy.reduce(cast(DDPStrategy, self), tensor, *arguments, **options)
 
-    def all_gather(self, tensor: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
-        return DDPStrategy.all_gather(
-            cast(DDPStrategy, self), super().all_gather(tensor), *arguments, **options
-        )
+    def all_gather(self, tensor: torch.Tensor, group: Any = None, sync_grads: bool = False) -> torch.Tensor:
+        parts = DDPStrategy.all_gather(cast(DDPStrategy, self), super().all_gather(tensor), group, sync_grads)
+        return parts[:1] if self._counts_once(group) else parts
+
+    def _counts_once(self, group: Any) -> bool:
+        lightning = self._module.trainer
+        return (lightning.evaluating or lightning.sanity_checking) and self._validation.counts_once(group)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         dist.broadcast_object_list(sent := [obj], src)
@@ -86,7 +98,8 @@ class LightningTeamStrategy(LightningStrategy):
 
     def barrier(self, *_: Any, **__: Any) -> None:
         dist.barrier()
-        if self._has_ended_for_all and not is_called_by("lightning"):
+        is_scripts = not (self._is_setting_up or is_called_by("lightning"))
+        if is_scripts and self._progress and not self._trains_on():
             self._await_main()
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:

@@ -55,13 +55,21 @@ class BarrierCount:
 
     def barrier(self, main_id: int, gives_up: Callable[[], bool] = bool) -> None:
         """Returns once the main trainer has come as far, or has ended."""
-        self._passed += 1
-        os.ftruncate(self._lock, self._passed)
+        self.arrive()
         path, patience_s = _lock_file(self._run, str(main_id)), self._run.config.training.leave_timeout_s
         if main_id != self._id and self._is_behind(path):
             log.info("Waiting up to %g s for the main trainer.", patience_s)
             if not _wait(lambda: not self._is_behind(path) or gives_up(), patience_s):
-                log.warning("Going on without the main trainer, whose files may not be whole.")
+                raise HeadraceError(
+                    f"The main trainer has not come to this barrier in {patience_s:g} s, so its files may be "
+                    "old: have every trainer stop by the same rule, such as a version, and wait only after "
+                    "its loop; or raise training.leave_timeout_s."
+                )
+
+    def arrive(self) -> None:
+        """Passes a barrier without waiting."""
+        self._passed += 1
+        os.ftruncate(self._lock, self._passed)
 
     def note_file(self, place: object, main_id: int) -> bool:
         """Records that the script saves there outside its loop. True if that file is the main trainer's.

@@ -7,7 +7,7 @@ public calls. Below it, each using only those after it, are supply.py, leaving.p
 import functools
 import os
 import random
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NoReturn
 
 import torch
@@ -65,9 +65,10 @@ class Trainer:
         mesh: From `headrace.team_mesh`, if this trainer is one of a team that holds the model between them.
         clip_norm: Clip the mean gradient to this norm.
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
-        averaged_buffers: The names of your own buffers that are statistics of the batches, as in
-            `model.named_buffers()`; `*` matches anything. Those of PyTorch's layers and of `RunningNorm` are
-            always averaged. Any other buffer is like a weight: only `step` may change it.
+        averaged_buffers: Your own buffers that are statistics of the batches, each with how the trainers'
+            values are combined: `"mean"`, `"max"` or `"min"`, as in `{"peak": "max", "*.codebook": "mean"}`.
+            The names are those of `model.named_buffers()`; `*` matches anything. The buffers of PyTorch's
+            layers and of `RunningNorm` need no naming. Any other is like a weight: only `step` may change it.
         before_step: Called with the optimizer just before each of its steps, when `.grad` is the mean.
         after_step: Likewise, just after. These two may change the gradients, the model and the optimizer,
             and must change nothing else, since an update may be computed twice.
@@ -105,7 +106,7 @@ class Trainer:
         # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
         # journal/habits.md.
         ema_decay: float | None = None,
-        averaged_buffers: Iterable[str] = (),
+        averaged_buffers: Mapping[str, str] | None = None,
         before_step: StepHook | None = None,
         after_step: StepHook | None = None,
         scaler: Any = None,
@@ -326,7 +327,7 @@ class Trainer:
         """A DataLoader whose workers are spawned, not forked, would send them the trainer this way."""
         raise HeadraceError(OTHER_PROCESS)
 
-    def close(self) -> None:
+    def close(self, *, ok: bool = False) -> None:
         """Leave the run, as exiting does. A new `Trainer` may then join with the same model and optimizer.
 
         This may be the last replica, so it waits for its version to be committed, and raises `HeadraceError`
@@ -334,8 +335,13 @@ class Trainer:
 
         Any thread or signal handler may call it. A batch that the loop is computing is then `"missed"`, and
         the loop ends.
+
+        Args:
+            ok: In a team, a `close` with an exception at hand, as in an `except` or a `finally`, makes the
+                team's loops raise. With `ok=True` they end with no error.
         """
-        self._team.note_close()
+        if ok:
+            self._team.note_ok()
         self._leaving.close()
 
     def _await_outcome(self) -> Outcome:

@@ -221,22 +221,23 @@ class Moment(Statistic):
 
 
 class Extreme(Statistic):
-    """A running maximum, or with a `sign` of -1 a minimum. It has no part in the vector, which is summed.
+    """A maximum over the trainers, or with a `sign` of -1 a minimum.
 
-    Its new records go with the gradient's measures (core/monitoring/measures.py), from this `place` on.
-    So does a value that the script has set back, which the version takes unless a trainer has sent a more
-    extreme one.
+    It has no part in the vector, which is summed. Its values go with the gradient's measures
+    (core/monitoring/measures.py), from this `place` on.
     """
 
-    def __init__(
-        self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int, count: Count
-    ) -> None:
+    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int) -> None:
         super().__init__(name, module, key, tensor, narrow=False)
-        self._counted = count
-        self.elements, self._sign, self._places = 0, sign, range(place, place + tensor.numel())
+        self.elements = 0
+        self.sign = sign
+        self._places = range(place, place + tensor.numel())
+        if tensor.is_complex():
+            raise HeadraceError(f"The buffer {name} is complex, and so has no extremes: make it real.")
         if self._places.stop > MOST_MAXIMA:
             raise HeadraceError(
-                f"A model's RunningNorms may have {MOST_MAXIMA // 2} channels in all: use fewer."
+                f"With {name}, the model has over {MOST_MAXIMA} maxima and minima, of which a RunningNorm "
+                "has two for each channel: use fewer."
             )
 
     def write(self, out: NDArray[Any], samples: int) -> bool:
@@ -246,13 +247,35 @@ class Extreme(Statistic):
         pass
 
     def records(self) -> list[tuple[int, float]]:
-        now, before = self._sign * self._wide(self.current), self._sign * self._wide(self.settled)
+        now, before = self._signed(self.current), self._signed(self.settled)
         is_sent = (now > before) | (now < before)
-        if float(self._counted.current) < float(self._counted.settled):
-            is_sent |= now == before  # found again after a reset, so a peer's lesser one must not win
+        if self._may_fall():  # then a peer's lesser value must not win over one that has stayed
+            is_sent |= now > -np.inf
         return [(self._places[at], float(now[at])) for at in np.flatnonzero(is_sent)]
 
     def take_records(self, maxima: Maxima) -> None:
+        before, flat = self._signed(self.settled), self.settled.view(-1)
         for place, value in maxima:
-            if place in self._places:
-                self.settled[place - self._places.start] = self._sign * value
+            # An integer that starts at the end of its range would not come back from a float.
+            if place in self._places and value != before[at := place - self._places.start]:
+                flat[at] = torch.tensor(self.sign * value, dtype=torch.float64)
+
+    def _may_fall(self) -> bool:
+        """A script's own may be that of the latest batch alone, or may decay."""
+        return True
+
+    def _signed(self, tensor: Tensor) -> NDArray[np.float64]:
+        return self.sign * self._wide(tensor).astype(np.float64)
+
+
+class RunningExtreme(Extreme):
+    """A `RunningNorm`'s. It falls only at a reset, so most versions carry none of its values."""
+
+    def __init__(
+        self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int, count: Count
+    ) -> None:
+        super().__init__(name, module, key, tensor, sign, place)
+        self._counted = count
+
+    def _may_fall(self) -> bool:
+        return float(self._counted.current) < float(self._counted.settled)

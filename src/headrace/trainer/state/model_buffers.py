@@ -1,12 +1,13 @@
-"""Sorts a model's persistent buffers into statistics, which are averaged, and those that are like weights.
+"""Sorts a model's persistent buffers into statistics, which are combined, and those that are like weights.
 
 A *statistic* is what forward passes move, such as batch norm's mean. What a batch does to it travels with
 that batch's gradient (buffers.py), and goes back if the batch does not count. A mean cannot tell a statistic
 from a value that the script has set, and would give only part of that. So only the buffers of known layers
-are statistics, and those that the script names. Any other is *fixed*: it is in the digest, and in no round.
+are statistics, and those that the script names, each with its *reduction*: a mean of maxima is no maximum.
+Any other is *fixed*: it is in the digest, and in no round.
 """
 
-from collections.abc import Iterable
+from collections.abc import Mapping
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -19,16 +20,20 @@ from torch.nn.utils.spectral_norm import SpectralNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import Maxima
-from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, Statistic
+from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, RunningExtreme, Statistic
 from headrace.trainer.state.normalization import RunningNorm
 from headrace.trainer.team.tensors import is_distributed
 
 NORM_KEYS = ("running_mean", "running_var", "num_batches_tracked")
-SIGNS = {"minimum": -1, "maximum": 1}
+OBSERVERS = "torch.ao.quantization.observer"
+SIGNS = {"min": -1, "max": 1}
+RUNNING_NORM = {"count": "mean", "mean": "mean", "variance": "mean", "minimum": "min", "maximum": "max"}
 
 
 class ModelBuffers:
-    def __init__(self, model: nn.Module, averaged: Iterable[str], first_element: int, narrow: bool) -> None:
+    def __init__(
+        self, model: nn.Module, averaged: Mapping[str, str] | None, first_element: int, narrow: bool
+    ) -> None:
         """The statistics lie in the vector from `first_element` on. `narrow` says that it is float32."""
         entries = [
             (f"{prefix}.{key}".lstrip("."), module, key, tensor)
@@ -37,39 +42,44 @@ class ModelBuffers:
             if tensor is not None and key not in module._non_persistent_buffers_set
         ]
         dense = [entry for entry in entries if entry[3].layout is torch.strided]
-        named = _named_by(averaged, [name for name, *_ in dense])
+        named = _named_by(averaged or {}, [name for name, *_ in dense])
         self._all: list[Buffer] = []
         self.statistics: list[Statistic] = []
         self._places: list[slice] = []
+        self.reductions: list[str] = []  # of each dense buffer, and empty for a fixed one
         self._first = self.end = first_element
         for name, module, key, tensor in dense:
-            if name in named or _is_known_statistic(module, key):
-                statistic = self._statistic(name, module, key, tensor, narrow)
+            self.reductions.append(reduction := named.get(name) or _known_reduction(module, key))
+            if reduction:
+                statistic = self._statistic(name, module, key, tensor, narrow, reduction)
                 self._all.append(statistic)
                 self.statistics.append(statistic)
                 self._places.append(slice(at := self.end - first_element, at + statistic.elements))
                 self.end += statistic.elements
             else:
                 self._all.append(Buffer(name, module, key, tensor))
-        self.which_are_averaged = [isinstance(buffer, Statistic) for buffer in self._all]
         saved = {id(entry[3]): Buffer(*entry) for entry in entries if entry[3].layout is not torch.strided}
         self.fixed = [*(each for each in self._all if not isinstance(each, Statistic)), *saved.values()]
         self._sparse = [saved.get(id(b), b) for b in model.buffers() if b.layout is not torch.strided]
 
-    def _statistic(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> Statistic:
+    def _statistic(
+        self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool, reduction: str
+    ) -> Statistic:
         if is_distributed(tensor):
             raise HeadraceError(
                 f"The statistic {name} cannot be averaged as a DTensor: leave it a plain one."
             )
-        if not (isinstance(module, RunningNorm) and _is_known_statistic(module, key)):
+        place = sum(extreme.settled.numel() for extreme in self._extremes())
+        if not (_is_running_norm(module) and key in RUNNING_NORM):
+            if reduction in SIGNS:
+                return Extreme(name, module, key, tensor, SIGNS[reduction], place)
             return Statistic(name, module, key, tensor, narrow)
         if key == "count":
             return Count(name, module, key, tensor, narrow)
         count = next(each for each in reversed(self.statistics) if isinstance(each, Count))
-        if key not in SIGNS:
-            return Moment(name, module, key, tensor, narrow, count)
-        place = sum(extreme.settled.numel() for extreme in self._extremes())
-        return Extreme(name, module, key, tensor, SIGNS[key], place, count)
+        if sign := SIGNS.get(RUNNING_NORM[key]):
+            return RunningExtreme(name, module, key, tensor, sign, place, count)
+        return Moment(name, module, key, tensor, narrow, count)
 
     def _extremes(self) -> list[Extreme]:
         return [each for each in self.statistics if isinstance(each, Extreme)]
@@ -85,7 +95,7 @@ class ModelBuffers:
         return all(statistic.write(part[place], samples) for statistic, place in placed)
 
     def new_records(self) -> Maxima:
-        """Of the model's running extremes, those that are no longer the version's."""
+        """The values of the model's maxima and minima that the next version must choose among."""
         return tuple(record for extreme in self._extremes() for record in extreme.records())
 
     def advance(self, mean: NDArray[Any], maxima: Maxima) -> None:
@@ -117,38 +127,58 @@ class ModelBuffers:
         if written := next((each for each in self.fixed if each.was_written()), None):
             raise HeadraceError(
                 f"The buffer {written.name} was changed outside trainer.step, which cannot take effect. "
-                f"If it is a statistic of the batches, pass Trainer(averaged_buffers=[{written.name!r}]). "
+                f"If it is a statistic of the batches, pass Trainer(averaged_buffers={{{written.name!r}: "
+                "'mean'}), or 'max' or 'min'. "
                 "Otherwise set it before the loop (under Lightning, in `setup`) or in "
                 "Trainer(after_step=...), or register it with persistent=False."
             )
 
 
-def _named_by(patterns: Iterable[str], names: list[str]) -> set[str]:
-    listed = [*patterns] if isinstance(patterns, Iterable) and not isinstance(patterns, str) else None
-    if listed is None or not all(isinstance(each, str) for each in listed):
-        raise TypeError('Pass as averaged_buffers a list of names, such as ["encoder.scale", "*.codebook"].')
-    named: set[str] = set()
-    for pattern in listed:
+def _named_by(patterns: Mapping[str, str], names: list[str]) -> dict[str, str]:
+    """The reduction of each buffer that the script has named."""
+    if not isinstance(patterns, Mapping) or not all(
+        isinstance(pattern, str) and reduction in ("mean", *SIGNS) for pattern, reduction in patterns.items()
+    ):
+        raise TypeError(
+            'Give each name in averaged_buffers its reduction over the trainers, "mean", "max" or "min", as '
+            f'in averaged_buffers={{"*.codebook": "mean", "peak": "max"}}, not {patterns!r}.'
+        )
+    named: dict[str, str] = {}
+    for pattern, reduction in patterns.items():
         plain = pattern.replace("_orig_mod.", "")  # which `torch.compile` adds
         if not (found := {name for name in names if fnmatchcase(name.replace("_orig_mod.", ""), plain)}):
             raise ValueError(
                 f"averaged_buffers names {pattern!r}, but the model's dense, persistent buffers are {names}."
             )
-        named |= found
+        for name in sorted(found):
+            if named.setdefault(name, reduction) != reduction:
+                raise ValueError(f"averaged_buffers gives {name} two reductions: have one name match it.")
     return named
 
 
-def _is_known_statistic(module: nn.Module, key: str) -> bool:
-    """A buffer that a script has added to one of these layers is not one."""
-    if isinstance(module, RunningNorm):
-        return key in ("count", "mean", "variance", *SIGNS)
+def _is_running_norm(module: nn.Module) -> bool:
+    if isinstance(module, torch.jit.ScriptModule):
+        return bool(module.original_name == RunningNorm.__name__)
+    return isinstance(module, RunningNorm)
+
+
+def _known_reduction(module: nn.Module, key: str) -> str:
+    """Empty for what is no statistic, such as a buffer that a script has added to one of these layers."""
+    if _is_running_norm(module):
+        return RUNNING_NORM.get(key, "")
+    if (type(module).__module__, type(module).__name__) == (OBSERVERS, "MinMaxObserver"):
+        return {"min_val": "min", "max_val": "max"}.get(key, "")
+    return "mean" if _is_known_mean(module, key) else ""
+
+
+def _is_known_mean(module: nn.Module, key: str) -> bool:
     if isinstance(module, _NormBase):
         return key in NORM_KEYS
     if isinstance(module, torch.jit.ScriptModule):
         return key in NORM_KEYS and "Norm" in str(module.original_name)
     if isinstance(module, _SpectralNorm):
         return key in ("_u", "_v")
-    if any(kind.__module__ == "torch.ao.quantization.observer" for kind in type(module).__mro__):
+    if any(kind.__module__ == OBSERVERS for kind in type(module).__mro__):
         return key in ("min_val", "max_val", "histogram")
     if any(kind.__module__ == "torch.ao.quantization.fake_quantize" for kind in type(module).__mro__):
         return key in ("scale", "zero_point")

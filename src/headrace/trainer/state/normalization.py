@@ -2,7 +2,7 @@
 
 A stream has no data set to fit a scaler to beforehand. Each trainer folds its batch into the mean and the
 variance, and the version averages those changes by the trainers' counts. An average of minima would be no
-minimum, so new records take another way. See `Count` and `Extreme` in buffers.py.
+minimum, so new records take another way. See `Count` and `RunningExtreme` in buffers.py.
 """
 
 from collections.abc import Callable
@@ -18,7 +18,8 @@ class RunningNorm(nn.Module):
     """A layer that normalises by running statistics, taken over the batches of all trainers.
 
     Make it part of the model, so that it is saved with that. Its statistics stay in float64 if the model is
-    converted. In a model of half precision, it gives its output in that precision.
+    converted. In a model of half precision, it gives its output in that precision. It can be traced,
+    scripted and exported.
 
     Args:
         channels: How many channels the input has.
@@ -60,10 +61,10 @@ class RunningNorm(nn.Module):
                 f"torch.cat([x.real, x.imag], {self.dim})."
             )
         if self.training and update and x.numel():
-            self._add(x)
+            self._add(x.detach())
         centre, scale = self._centre_and_scale(x)
         y = (x - centre) / scale
-        return y.to(self._model_dtype) if self._model_dtype.itemsize < torch.float32.itemsize else y
+        return y.to(self._model_dtype) if self._model_dtype in [torch.float16, torch.bfloat16] else y
 
     def inverse(self, y: Tensor) -> Tensor:
         """Go back to the input's units."""
@@ -85,7 +86,6 @@ class RunningNorm(nn.Module):
         self._model_dtype = fn(torch.empty(0, dtype=self._model_dtype, device="cpu")).dtype
         return self
 
-    @torch.no_grad()
     def _add(self, x: Tensor) -> None:
         """Chan's update, which has no difference of large numbers in it."""
         values = x.movedim(self.dim, 0).reshape(len(self.mean), -1).to(self.mean.dtype)

@@ -9,7 +9,7 @@ import logging
 import os
 import shutil
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
@@ -76,7 +76,7 @@ class TorchReplica:
         step_ahead: bool = False,
         ema_decay: float | None = None,
         restart_schedule: int = 0,
-        averaged_buffers: Iterable[str] = (),
+        averaged_buffers: Mapping[str, str] | None = None,
         hooks: StepHooks = NO_HOOKS,
     ) -> None:
         check_arguments(model, optimizer, scheduler, clip_norm)

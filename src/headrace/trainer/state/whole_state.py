@@ -5,7 +5,7 @@ contents.py sees to it that the tree has all that the list has.
 """
 
 import copy
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -34,7 +34,7 @@ class WholeState:
         self,
         model: nn.Module,
         stepping: Stepping,
-        averaged_buffers: Iterable[str],
+        averaged_buffers: Mapping[str, str] | None,
         clip_norm: float | None,
         ema_decay: float | None,
     ) -> None:
@@ -151,7 +151,7 @@ class WholeState:
             places,
             *self._saved_layouts.values(),
             self._modules,  # replicas write shares of one file
-            *filter(None, [self.buffers.which_are_averaged, self.stepping.gradients.flagged_rows]),
+            *filter(None, [self.buffers.reductions, self.stepping.gradients.flagged_rows]),
         ]
 
     def check_code(self) -> None:

@@ -59,8 +59,8 @@ class Team:
         """Surrounds the taking of a batch, and the loop's work on it."""
         return nullcontext()
 
-    def note_close(self) -> None:
-        """The script has called `close`, perhaps after the team has left."""
+    def note_ok(self) -> None:
+        """The script is about to call `close`, and says that an exception at hand is no failure."""
 
     def note_failure(self) -> None:
         """A framework is about to call `close`, but not because the script has asked for that."""

@@ -9,7 +9,6 @@ only while they have been equal at every call, from the first step on.
 """
 
 import dis
-import importlib
 import logging
 import os
 import select
@@ -38,9 +37,7 @@ class Wish(IntEnum):
 
     NONE = 0
     CLOSED = 1  # its script has called `close`
-    IN_DOUBT = 2  # it has, with an error at hand, which it has caught or is about to fail of
-    INTERRUPTED = 3  # a signal handler has raised, which its script may yet catch, and call `close`
-    FAILED = 4  # or it is exiting, with a status that Python does not tell
+    FAILED = 2  # with an exception at hand; or a signal handler has raised; or it exits with no `close`
 
 
 class Stillness:
@@ -98,15 +95,6 @@ class Board:
     @wish.setter
     def wish(self, wish: Wish) -> None:
         self._own[WISH] = wish
-
-    def wish_by_exit_status(self) -> None:
-        """For a trainer that is exiting. Python does not tell with which status, but the C library will."""
-        try:
-            native = importlib.import_module("headrace.core.native._exits")
-        except ImportError:
-            self.wish = Wish.CLOSED
-        else:
-            native.store_at_exit(self._own[WISH : WISH + 1], Wish.CLOSED, Wish.FAILED)
 
     def wishes(self) -> list[Wish]:
         return [*map(Wish, self._rows[:, WISH])]

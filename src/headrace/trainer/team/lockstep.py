@@ -10,7 +10,6 @@ Within a call, a signal or another thread's `close` comes to each trainer at ano
 So word of it travels with the next exchange, and all act on it at the same point.
 """
 
-import atexit
 import logging
 import os
 import signal
@@ -43,7 +42,8 @@ LEFT_OUT = (
 )
 CUT_SHORT = (
     "Trainer {} of this team has failed, been interrupted or exited, so the training is cut short: see its "
-    "output, and start the whole team again. To end all their loops with no error, call trainer.close()."
+    "output, and start the whole team again. To end all their loops with no error, call trainer.close(), "
+    "with ok=True if that is in an `except` or a `finally`."
 )
 RAISED_ELSEWHERE = "`on_version` or `evaluate` has raised in a teammate: see its error."
 
@@ -58,7 +58,6 @@ class Lockstep(Access):
         self._why_stuck = ""  # if the team has closed for that alone
         self._is_signalled = False  # a teammate had a handler waiting, at the last exchange
         self._has_had_ctrl_c = False
-        self._looks_left = GRACE_LOOKS  # for a teammate to show whether it has failed
         self._leave: Callable[[], None] = lambda: None
         self._meeting = threading.RLock()  # held by the thread that meets, until it has left if it must
         self._differing: set[str] = set()  # calls that teammates have met for, until that is raised
@@ -115,7 +114,7 @@ class Lockstep(Access):
     def ask_to_close(self, is_exiting: bool) -> bool:
         """Only a step hook's `close` is left to the call that is under way, as a lone trainer's is."""
         if not self._has_parted.is_set():
-            self._wish_to_close(Wish.FAILED if is_exiting else self._why_close_is_called())
+            self._wish_to_close(Wish.FAILED if is_exiting else _wish_after(sys.exception()))
         while self.is_model_in_use() and not is_exiting and not self._has_parted.wait(LOOK_EVERY_S):
             pass
         if not self.calls.at_work and (self._turns or not self.is_closed):
@@ -127,9 +126,8 @@ class Lockstep(Access):
     def _wish_to_close(self, why: Wish) -> None:
         self._board.wish = self._board.wish or why
 
-    def note_close(self) -> None:
-        if self._board.wish is Wish.INTERRUPTED:
-            self._board.wish = self._why_close_is_called()
+    def note_ok(self) -> None:
+        self._wish_to_close(Wish.CLOSED)
 
     def note_failure(self) -> None:
         if self._board.wish is not Wish.CLOSED:
@@ -149,8 +147,7 @@ class Lockstep(Access):
                         pass
                 except BaseException as error:
                     self._has_had_ctrl_c = isinstance(error, KeyboardInterrupt)
-                    is_done = isinstance(error, SystemExit) and not error.code
-                    self._wish_to_close(Wish.CLOSED if is_done else Wish.INTERRUPTED)
+                    self._wish_to_close(_wish_after(error))
                     raise
         elif self._has_had_ctrl_c and signal.SIGINT in signals.waiting():  # for a team that cannot close
             raise KeyboardInterrupt
@@ -182,27 +179,12 @@ class Lockstep(Access):
         if self.has_left:
             self._raise_if_cut_short()
 
-    def _why_close_is_called(self) -> Wish:
-        """An `except` looks like a `finally` from here, so only the process's end can show a failure."""
-        if isinstance(passing := sys.exception(), SystemExit) and passing.code:
-            return Wish.FAILED
-        if not isinstance(passing, Exception):
-            return Wish.CLOSED
-        atexit.register(_settle_doubt, self._board)
-        return Wish.IN_DOUBT
-
     def _raise_if_cut_short(self) -> None:
-        board = self._board
-        if not self.is_closed or board.wish is Wish.CLOSED:
-            return
-        while self._looks_left and not board.wish and {Wish.IN_DOUBT, Wish.INTERRUPTED} & {*board.wishes()}:
-            self._looks_left -= 1
-            time.sleep(LOOK_EVERY_S)
-        if why := self._why_cut_short():
+        if self.is_closed and self._board.wish is not Wish.CLOSED and (why := self._why_cut_short()):
             raise HeadraceError(why)
 
     def _why_cut_short(self) -> str:
-        failed = [number for number, wish in enumerate(self._board.wishes()) if wish >= Wish.INTERRUPTED]
+        failed = [number for number, wish in enumerate(self._board.wishes()) if wish is Wish.FAILED]
         return self._why_stuck or (CUT_SHORT.format(failed[0]) if failed else "")
 
     def _meet(self, name: str) -> set[str]:
@@ -261,8 +243,8 @@ class Lockstep(Access):
             return True
 
 
-def _settle_doubt(board: Board) -> None:
-    if board.wish is Wish.IN_DOUBT and is_crashing():
-        board.wish = Wish.FAILED
-    elif board.wish is Wish.IN_DOUBT:
-        board.wish_by_exit_status()
+def _wish_after(error: BaseException | None) -> Wish:
+    """Nothing shows whether the script will get over an exception, so only it can say that."""
+    if isinstance(error, SystemExit):
+        return Wish.FAILED if error.code else Wish.CLOSED
+    return Wish.CLOSED if error is None or isinstance(error, GeneratorExit) else Wish.FAILED

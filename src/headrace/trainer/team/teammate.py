@@ -84,9 +84,9 @@ class Teammate(Team):
             self._hold = hold or self._hold
             yield
 
-    def note_close(self) -> None:
+    def note_ok(self) -> None:
         if self.access.is_own_process:
-            self.access.note_close()
+            self.access.note_ok()
 
     def note_failure(self) -> None:
         self.access.note_failure()
