@@ -14,3 +14,5 @@ Going by the result's length would also have refused transforms that pack, mix o
 **Cost.** Each of a transform's calls of PyTorch passes through Python once more.
 
 **Test.** `tests/trainer/test_left_out.py`.
+
+**Now a stated contract:** see [the argument](../undetectable-scripts.md).

@@ -15,3 +15,5 @@
 **Test.** `test_a_close_with_an_error_at_hand_is_judged_by_the_exit_status` in `tests/team/test_endings.py`.
 
 **Ruled out by reading.** Raising after those 5 s would fail the teammates of a script that catches its error, closes and then saves for longer. Waiting while the error is still being handled would hang one that waits for its teammates in that handler.
+
+**Closed.** The 5 s and `_exits.c` are deleted, and the script says `ok=True`: see [the frameworks' entry](../frameworks-told.md).

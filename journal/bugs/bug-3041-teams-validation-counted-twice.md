@@ -17,3 +17,5 @@ The second took every object and NumPy array for different, so an undivided vali
 **What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. So is one whose batches cannot be pickled, or pickle otherwise in each process, as a set of strings does. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP. No rule could tell that: `len(cases[rank::2])` and an undivided `len(cases) / 2` give the same batches and the same values, and need different sums.
 
 **Test.** The validation in `tests/team/fit.py`, and `tests/trainer/test_team_validation.py`.
+
+**Closed.** The script declares `validation=`, and the digests are deleted: see [the frameworks' entry](../frameworks-told.md). The test is `tests/team/test_validation.py`.

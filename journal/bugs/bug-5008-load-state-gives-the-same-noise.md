@@ -18,3 +18,5 @@ The cost is that a script which only prints it must change. Accelerate's own `st
 Test: `test_the_process_index_is_refused_while_it_is_the_same_in_every_trainer`.
 
 **Still left.** In the loop all but the main trainer have 1. Giving each a number from its id was undone: independent testing showed that scripts count on a small one, as in `tqdm(position=...)`.
+
+**Closed.** `process_index` is refused everywhere, and `accelerator.state`'s too: see [the frameworks' entry](../frameworks-told.md).

@@ -20,3 +20,5 @@ It costs one validation, which callbacks see, in a trainer that resumes or joins
 **What is left.** An epoch's mean of a training metric ends with the process that summed it, and no validation gives it again.
 And a resume from just the version at which the plateau was due. The first fix validated there too, before any batch, and independent testing showed that a callback which watches a training metric then raised at every start.
 Leaving out Lightning's own callbacks would not help a script's hooks, so that half was undone: `test_a_resume_does_not_validate_before_it_has_trained`.
+
+**Closed.** A step with no value is owed, and a training epoch's value is refused: see [the frameworks' entry](../frameworks-told.md).

@@ -17,3 +17,5 @@ The team's own listener now also closes a stranger's call as [bug 604](bug-604-l
 **What is left.** Such a group, in a team that is started by hand without `headrace guard`: no code of ours has run by then. NCCL's ports are guarded in the same way, which has not been tried.
 
 **Test.** `tests/hostile/test_all_that_is_held.py` and `tests/hostile/test_gate.py`.
+
+**Closed.** Such a group is refused: see [the frameworks' entry](../frameworks-told.md).

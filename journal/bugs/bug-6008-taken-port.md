@@ -13,3 +13,5 @@
 **What is left.** A port that is taken while one keeper of a live run restarts, or that of a keeper which is started by hand, still needs a new launch or `headrace move`: see [bug 613](bug-613-squatted-name.md).
 
 **Test.** `tests/hostile/test_taken_ports.py`.
+
+**Now a stated limit,** with N51. Either lets a local user deny service, and read or command nothing. Any server on an unprivileged port has that.

@@ -8,3 +8,5 @@
 Raising the stager's floor would not have been enough, since it may have no more to give. A batch of one sample in all stays one row, as for a lone trainer.
 
 **Test.** `tests/team/test_rows.py`.
+
+**Closed for several shapes too:** see [the frameworks' entry](../frameworks-told.md).

@@ -13,3 +13,5 @@ so a paused main trainer would stop all the others at each epoch, for up to `lea
 **Test.** `tests/trainer/test_framework_names.py` fails on a public name with no ruling. The behaviour is in `tests/system/test_frameworks_among_others.py`.
 
 **What the first fix broke,** as independent testing found. After a `break`, a trainer neither saved nor waited, and then read an earlier job's file. All now write there, as they do if no main trainer is named. And `save_model` in a hook of `save_state` waited for its own lock.
+
+**Closed.** The trainer leaves the run, and waits: see [the frameworks' entry](../frameworks-told.md).

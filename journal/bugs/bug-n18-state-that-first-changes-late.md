@@ -18,3 +18,5 @@
 it caught one that opens its counter at each step, missed one that keeps the file open and one that asks the C library, and refused a sound one that appends to a log.
 A log and a counter make the same calls, so that trades one rare case for refusing sound scripts. For native code no check at the start can exist: an optimizer whose hidden count
 first acts at step K gives the same objects and the same bits as a sound one in every trial of fewer steps, and K may be any number.
+
+**Now a stated contract:** see [the argument](../undetectable-scripts.md).

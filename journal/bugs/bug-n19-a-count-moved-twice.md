@@ -14,3 +14,5 @@ Undoing the second computation's effects was not taken: it would wind back varia
 **Cost.** Those numbers are hashed after each update, and before a repeat. A count that begins late is refused only then.
 
 **Test.** `test_an_average_that_begins_late...` and `test_a_count_in_lightnings_scheduler_hook...` in `tests/trainer/test_foreign_parts.py`.
+
+**Now a stated contract:** see [the argument](../undetectable-scripts.md).

@@ -13,3 +13,5 @@ That is word for word the descriptor of a plain array's transpose, which is soun
 
 - An array whose last upper bound is -1 was thought to pass for an assumed-size one. A fixed array, an allocatable, a pointer and its section, two components and a dummy argument, all with the bounds `-4:-1`, were each put with all four samples.
 - With `match`, a scalar's target can come from another box. That is what [the reference](../../docs/reference/simulation.md#pairs) says: such a put is paired with all of the rank's later puts, and has no box of its own there. It is unchanged.
+
+**Now a stated contract:** see [the argument](../undetectable-scripts.md).
