@@ -105,13 +105,16 @@ def test_extra_state_and_a_learning_rate_stay_on_their_device_through_a_load(pla
     assert model.shift["by"].device == group["lr"].device == device
 
 
-def test_a_cpu_can_check_a_saved_state_against_its_digest_but_cannot_pass_for_a_gpu(gpu):
-    trained, (_, checker) = make(lambda: Zoo().to(gpu)), make(Zoo)
-    train([trained], gpu)
-    assert checker.spec != trained[1].spec
+def test_a_cpu_can_check_a_saved_state_against_its_digest_but_cannot_pass_for_a_gpu(device, monkeypatch):
+    _, checker = make(Zoo)
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
+    trained = make(lambda: Zoo().to(device))
+    train([trained], device)
+    assert device.type == "cpu" or checker.spec != trained[1].spec
+    assert not checker.goes_by(digest := trained[1].digest())
     checker.load(trained[1].save())
-    checker.device = Gpu(torch.device("cpu"))
-    assert checker.digest() == trained[1].digest()
+    assert checker.digest() != digest
+    assert checker.goes_by(digest) and checker.digest() == digest
 
 
 def test_a_model_that_is_partly_on_the_host_trains_too(gpu):

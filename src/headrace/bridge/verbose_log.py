@@ -14,6 +14,8 @@ import sys
 from collections import deque
 from typing import Self, TextIO
 
+from headrace.core import memory_files
+
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
 KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
 USES_FFS = b"Writer is doing FFS-based marshalling"
@@ -75,7 +77,7 @@ class VerboseLog:
         return USES_FFS in self._scan(self.descriptor)
 
     def _begin_file(self) -> None:
-        self._files.append(os.memfd_create("headrace-sst"))
+        self._files.append(memory_files.create("headrace-sst"))
         os.dup2(self._files[-1], 2)
 
     def _end_file(self) -> None:

@@ -23,6 +23,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from headrace.core import memory_files
 from headrace.core.columns import Bytes
 from headrace.core.messages import LentFile, Standing
 from headrace.core.stored.records import FileRef
@@ -106,7 +107,7 @@ class Postbox:
     def allocate(self, nbytes: int) -> Bytes:
         """Any thread may call it."""
         room_bytes = -(-(nbytes + STAMP_BYTES) // GRAIN_BYTES) * GRAIN_BYTES
-        room = self._spare(room_bytes) or _Room(os.memfd_create(ROOM_NAME), room_bytes)
+        room = self._spare(room_bytes) or _Room(memory_files.create(ROOM_NAME), room_bytes)
         data = np.frombuffer(room.memory, np.uint8, nbytes)
         self._rooms[id(data)] = room
         weakref.finalize(data, lambda key: self._spares.append(self._rooms.pop(key)), id(data))

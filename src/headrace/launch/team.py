@@ -13,6 +13,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
+from headrace.core import memory_files
 from headrace.launch import parent_death
 from headrace.transport.gate import guarded_environment
 from headrace.transport.machine import MEETING_VARIABLE
@@ -47,7 +48,7 @@ def one_trainers_command(command: Sequence[str]) -> tuple[str, ...]:
 def run_team(size: int, command: list[str]) -> int:
     """The exit status of the first trainer to fail, or 0. A kill is taken for the cause of any error."""
     # A file with no name, which nothing can leave behind, and which only this user can open.
-    meeting = f"/proc/{os.getpid()}/fd/{os.memfd_create('headrace-team')}"
+    meeting = f"/proc/{os.getpid()}/fd/{memory_files.create('headrace-team')}"
     first = int(os.environ.get("LOCAL_RANK", 0)) * size
     shared = guarded_environment()  # a script may start a process group before it calls anything of ours
     shared |= {MEETING_VARIABLE: meeting, "WORLD_SIZE": str(size), "LOCAL_WORLD_SIZE": str(size)}

@@ -30,6 +30,7 @@ from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from pathlib import Path
 
+from headrace.core import memory_files
 from headrace.core.handlers import raise_if_a_handlers, tolerating
 from headrace.core.settings.run import Run, node_name
 from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, PAGE_BYTES, REFUSED
@@ -53,11 +54,11 @@ def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]
     """Create the ring's file: sparse, and as large as the ring may ever get, so that nobody maps it twice."""
     size = most_bytes
     while True:
-        fd = os.memfd_create("headrace-ring", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        fd = memory_files.create("headrace-ring", sealable=True)
         try:
             os.fchmod(fd, 0o600)
             os.ftruncate(fd, size)
-            fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+            memory_files.seal_size(fd)
             return fd, _map_undumped(fd)
         except OSError as error:  # a limit on address space or on file size
             os.close(fd)
@@ -290,7 +291,7 @@ def socket_address(run: Run, node: str | None) -> str:
 
 def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
     # Otherwise the rank could cut the file short, and kill us with SIGBUS.
-    if not fcntl.fcntl(ring_fd, fcntl.F_GET_SEALS) & fcntl.F_SEAL_SHRINK:
+    if memory_files.can_shrink(ring_fd):
         raise ValueError("its file is not sealed against shrinking")
     return os.fstat(ring_fd).st_ino, _map_undumped(ring_fd)
 

@@ -11,7 +11,6 @@ so no page is ever on its way out while a piece is taken, or once `keep_pages` h
 import contextlib
 import ctypes
 import errno
-import fcntl
 import mmap
 import os
 import threading
@@ -23,6 +22,7 @@ from typing import Any
 
 import numpy as np
 
+from headrace.core import memory_files
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
@@ -138,13 +138,13 @@ class Arena:
     """The stager's allocator. Take from one thread only; arrays may be dropped on any."""
 
     def __init__(self) -> None:
-        self.fd = os.memfd_create("headrace-arena", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        self.fd = memory_files.create("headrace-arena", sealable=True)
         weakref.finalize(self, os.close, self.fd)
         os.fchmod(self.fd, 0o600)
         with _explaining_limits():
             os.ftruncate(self.fd, RAM_BYTES)
         # A trainer that shrank the file would kill the stager with SIGBUS.
-        fcntl.fcntl(self.fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+        memory_files.seal_size(self.fd)
         self._map = _map(self.fd)
         self._start = _address(np.frombuffer(self._map, np.uint8))
         self._extents = Extents(RAM_BYTES)

@@ -1,12 +1,12 @@
 """Mutual TLS on a link: the two ends' settings, and a socket that encrypts what passes through it."""
 
-import os
 import socket
 import ssl
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+from headrace.core import memory_files
 from headrace.core.settings.run import Run
 
 # How much is encrypted, or read from the kernel, at a time. A busy link keeps buffers of about this size.
@@ -36,7 +36,7 @@ def _make_contexts(run: Run) -> Contexts:
     made = Contexts(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
     made.listener.num_tickets = 0  # no session is ever resumed
     # The standard library loads a key only from a path, and this one must not reach a disk.
-    with open(os.memfd_create("link-key"), "wb", buffering=0) as file:
+    with open(memory_files.create("link-key"), "wb", buffering=0) as file:
         file.write(certificates.certificate + certificates.key)
         for context in made:
             context.minimum_version = ssl.TLSVersion.TLSv1_3

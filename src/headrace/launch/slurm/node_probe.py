@@ -12,6 +12,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 
+from headrace.core import memory_files
 from headrace.launch.slurm.allocation import Allocation
 
 PRESENT = "headrace-present"
@@ -61,7 +62,7 @@ class NodeProbe:
         options = "--mpi=none", "--cpu-bind=none", "--output=all"
         task = "sh", "-c", f"sleep {delay_s}; echo {PRESENT}"
         argv = self._allocation.srun("probe", self.nodes, 1, *options, *task)
-        self._output = os.fdopen(os.memfd_create("probe"), "rb")  # a full disk is no dead node
+        self._output = os.fdopen(memory_files.create("probe"), "rb")  # a full disk is no dead node
         self._srun = subprocess.Popen(
             argv, env=self._allocation.env, stdin=subprocess.DEVNULL, stdout=self._output, stderr=self._output
         )

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
+from headrace.core import memory_files
 from headrace.core.settings.run import Run
 from headrace.transport.certificates import derive_certificates
 from headrace.transport.sockets import is_own_public_name
@@ -130,7 +131,7 @@ def _credentials_on_disk(directory: Path, contents: Sequence[bytes]) -> Credenti
 @functools.cache
 def _file_in_memory(content: bytes) -> Path:
     """It lasts as long as this process, and only its user can open it."""
-    descriptor = os.memfd_create("etcd-credentials")
+    descriptor = memory_files.create("etcd-credentials")
     os.write(descriptor, content)
     return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
 
@@ -222,7 +223,7 @@ def settings_file(
         # Only for its own calls to its peers. The doorman answers theirs.
         "peer-transport-security": security,
     }
-    file = os.fdopen(os.memfd_create("etcd-settings"), "wb")
+    file = os.fdopen(memory_files.create("etcd-settings"), "wb")
     file.write(json.dumps(settings, ensure_ascii=False).encode())
     file.flush()
     return file

@@ -8,12 +8,13 @@ end before its last gradients' verdicts.
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.trainer.batch import Batch
+from headrace.trainer.cuda.streams import OnCallersStream
 from headrace.trainer.loop import left_out
 from headrace.trainer.loop.supply import batch_limits
 from headrace.trainer.loop.trainer import Trainer
@@ -28,7 +29,7 @@ class Loader:
     Args:
         size: As for `Trainer.batches`.
         transform: Gets a whole `Batch`, and may return anything. It must keep every sample, and must not
-            use the model.
+            use the model. It runs on the loop's GPU and CUDA stream.
         prefetch: How many later batches (0, 1 or 2) are transformed on threads while this one is computed.
             None are, in a team whose trainers get the same rows.
         max_bytes: As for `Trainer.batches`.
@@ -83,18 +84,19 @@ class Loader:
         self, trainer: Trainer, transform: Callable[[Batch], Any]
     ) -> Iterator[tuple[Batch, Any]]:
         prefetched = trainer._outstanding.prefetched
-        queue: deque[tuple[Batch, Future[Any]]] = deque()
+        queue: deque[tuple[Batch, OnCallersStream]] = deque()
         with ThreadPoolExecutor(self._prefetch, "headrace-transform") as threads:
 
             def take(until: Callable[[], bool] | None = None) -> bool:
                 if (batch := trainer._supply.take(self._limits, until)) is None:
                     return False
-                prefetched[batch] = future = threads.submit(left_out.transformed, transform, batch)
-                queue.append((batch, future))  # `close` may have emptied that table already
+                call = OnCallersStream(threads, left_out.transformed, transform, batch)
+                prefetched[batch] = call.future
+                queue.append((batch, call))  # `close` may have emptied that table already
                 return True
 
             while queue or take():
-                batch, transformed = queue[0]
+                batch, transformed = queue[0][0], queue[0][1].future
                 if batch not in prefetched:  # `close`, or another loop, has put it back
                     queue.popleft()
                     continue

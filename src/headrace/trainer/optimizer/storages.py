@@ -48,7 +48,7 @@ def is_anchored(tensor: Tensor) -> bool:
 
 
 def _is_sole_holder(tensor: Tensor) -> bool:
-    return _holders(tensor) == _SOLE_HOLDER and not tensor.is_shared()  # type: ignore[no-untyped-call]
+    return _CAN_COUNT and _holders(tensor) == _SOLE_HOLDER and not tensor.is_shared()  # type: ignore[no-untyped-call]
 
 
 def _holders(tensor: Tensor) -> int:
@@ -56,4 +56,5 @@ def _holders(tensor: Tensor) -> int:
     return torch._C._storage_Use_Count(tensor.untyped_storage()._cdata)
 
 
-_SOLE_HOLDER = _holders(torch.empty(1, device="cpu"))
+_CAN_COUNT = hasattr(torch._C, "_storage_Use_Count")  # before PyTorch 2.8, only builds with CUDA can
+_SOLE_HOLDER = _holders(torch.empty(1, device="cpu")) if _CAN_COUNT else None

@@ -6,7 +6,6 @@ the optimizer themselves, so the constructor first puts it to a trial (`optimize
 
 import ctypes
 import logging
-import os
 import shutil
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -21,6 +20,7 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.optim import Optimizer
 
+from headrace.core import memory_files
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
@@ -382,7 +382,7 @@ class TorchReplica:
     def copy_once(self, path: Path) -> BinaryIO:
         """Likewise, for a library that reads only files: a copy in memory."""
         with ExitStack() as on_error, path.open("rb") as file:
-            copy = on_error.enter_context(open(os.memfd_create("headrace-weights"), "wb"))
+            copy = on_error.enter_context(open(memory_files.create("headrace-weights"), "wb"))
             shutil.copyfileobj(file, copy)
             copy.flush()
             on_error.pop_all()

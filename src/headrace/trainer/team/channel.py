@@ -17,6 +17,7 @@ from typing import Any, NoReturn, TypeVar
 import numpy as np
 import torch.distributed as dist
 
+from headrace.core import memory_files
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.transport import local
@@ -73,7 +74,7 @@ class Channel:
 
     def shared_memory(self, nbytes: int) -> Bytes:
         """Zeros that the whole team has mapped, and that go with the last mapping."""
-        with open(os.memfd_create("headrace-team"), "wb") as own:
+        with open(memory_files.create("headrace-team"), "wb") as own:
             own.truncate(nbytes)
             with open(self.hand_out([own.fileno()])[0], "r+b") as captains:
                 return np.frombuffer(mmap.mmap(captains.fileno(), nbytes), np.uint8)

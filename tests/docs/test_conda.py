@@ -1,0 +1,27 @@
+"""Many sites give their users conda-forge's Python, whose `os` and `fcntl` lack some of Linux's calls."""
+
+import subprocess
+import sysconfig
+
+import pytest
+
+from tests.docs.pages import ROOT, Page, shell
+from tests.docs.test_pages import totals
+
+CONDA = ROOT / ".venv/conda/bin/python"
+
+
+@pytest.mark.skipif(not CONDA.exists(), reason=".ci/conda-python installs that Python")
+def test_the_tutorial_runs_on_conda_forges_python(tmp_path):
+    """In an environment of that Python's, which sees the packages of this one."""
+    subprocess.run([CONDA, "-m", "venv", "--without-pip", environment := tmp_path / "conda"], check=True)
+    (packages,) = environment.glob("lib/python*/site-packages")
+    (packages / "ours.pth").write_text(f"import site; site.addsitedir({sysconfig.get_path('purelib')!r})")
+    (command := environment / "bin/headrace").write_text('#!/bin/sh\nexec python -m headrace "$@"\n')
+    command.chmod(0o755)
+
+    (tutorial := Page("docs/tutorial.md")).save_files(tmp_path)
+    commands = [f"PATH={environment}/bin:$PATH\npython -VV\n", *tutorial.blocks("sh")[:-1]]
+    said = shell("".join(commands), tmp_path)
+    assert "conda-forge" in said and "The audit passed" in said
+    assert totals(tmp_path / "first")["offered"] == 19_200
