@@ -21,7 +21,7 @@ def test_the_tutorial_runs_on_conda_forges_python(tmp_path):
     command.chmod(0o755)
 
     (tutorial := Page("docs/tutorial.md")).save_files(tmp_path)
-    commands = [f"PATH={environment}/bin:$PATH\npython -VV\n", *tutorial.blocks("sh")[:-1]]
-    said = shell("".join(commands), tmp_path)
-    assert "conda-forge" in said and "The audit passed" in said
+    activate = f"PATH={environment}/bin:$PATH\npython -c 'import sys; print(sys.base_prefix)'\n"
+    said = shell("".join([activate, *tutorial.blocks("sh")[:-1]]), tmp_path)
+    assert str(CONDA.parents[1]) in said and "The audit passed" in said
     assert totals(tmp_path / "first")["offered"] == 19_200
