@@ -1,6 +1,7 @@
 """No call of Lightning's or Accelerate's acts as if its trainer were alone. It is in the test's process."""
 
 import random
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -283,20 +284,23 @@ def test_the_main_trainer_is_still_that_once_it_has_waited(run):
     assert accelerator.is_main_process
 
 
-@pytest.mark.parametrize("where", ["on_train_end", "after the fit"])
+@pytest.mark.parametrize("where", ["on_train_end", "after the fit", "after an error"])
 def test_after_an_early_stop_lightnings_barrier_waits_for_the_main_trainer(run, waits, where, monkeypatch):
     class Stopping(Module):
         def on_train_batch_end(self, *_):
             self.trainer.should_stop = True
+            if where == "after an error":
+                raise ZeroDivisionError
 
         def on_train_end(self):
             if where == "on_train_end":
                 self.trainer.strategy.barrier()
                 assert self.trainer.strategy.trainer.committed >= 1
 
-    (fitter := run.fitter()).fit(Stopping(), headrace.Loader(4))
+    with suppress(ZeroDivisionError):
+        (fitter := run.fitter()).fit(Stopping(), headrace.Loader(4))
     waits.main.arrive()  # its own fit has ended
-    if where == "after the fit":
+    if where != "on_train_end":
         fitter.strategy.barrier()
     assert waits.seen == [False]
     monkeypatch.setattr(turns, "_wait", lambda *_: False)

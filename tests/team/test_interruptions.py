@@ -15,14 +15,8 @@ from tests.team.interruptions import Case, train
 from tests.team.mixes import Mix
 from tests.team.rig import Rig
 
-ENDED = {
-    "close": 2,
-    "thread": 2,
-    "except ok": 2,
-    "except": 1,
-    "busy": 2,
-    "SIGUSR1": 1,
-}  # loops, with no error
+# How many of the two loops end with no error.
+ENDED = {"close": 2, "thread": 2, "except ok": 2, "busy": 2, "SIGUSR1": 1}
 CASES = {
     "plain2": [
         Case("batches", "SIGUSR1", "forward", 1),  # whose handler closes, and then dies

@@ -229,6 +229,7 @@ class LightningStrategy(RankedStrategy):
 
     def teardown(self) -> None:
         trainer, lists, lightning = self.trainer, self._lists, self._module.trainer
+        has_waited = False
         try:
             self._end_set_up()
             if trainer:
@@ -239,25 +240,22 @@ class LightningStrategy(RankedStrategy):
                 if self.is_global_zero:
                     lists.refresh()
                     lists.publish(trainer.version)
-                self._end_fit()
+                if has_waited := self._has_ended_for_all:
+                    self._await_last_lists()
                 self._share_lists(trainer.version)
         finally:
             callbacks = lightning.callbacks  # type: ignore[attr-defined]
             for hooks in [each for each in callbacks if isinstance(each, FirstCallback)]:
                 callbacks.remove(hooks)
                 hooks.release()
-            if self._progress and self._has_failed:
-                self._progress.close()
+            if trainer and self._progress and not has_waited:  # so that all count their barriers alike
+                self._progress.arrive()
 
-    def _end_fit(self) -> None:
-        """A barrier for the main trainer's last lists. Every fit passes it, so that all count alike."""
-        if self._has_ended_for_all:
-            try:
-                self._await_main()
-            except HeadraceError:  # the script has not asked to wait, and this fit has succeeded
-                log.warning("Going on without the main trainer, whose files may not be whole.")
-        elif self._progress:
-            self._progress.arrive()
+    def _await_last_lists(self) -> None:
+        try:
+            self._await_main()
+        except HeadraceError:  # the script has not asked to wait, and this fit has succeeded
+            log.warning("Going on without the main trainer, whose files may not be whole.")
 
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
