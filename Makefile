@@ -11,7 +11,10 @@ PURE := $(addprefix tests/,simulator model protocol trainer stager ledger core s
 QUICK := $(filter-out tests/simulator tests/model,$(PURE)) $(addprefix tests/,packaging transport windows)
 ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --maxschedchunk 1
 
-.PHONY: setup lint quick test demo docs
+# Names the slowest tests, and keeps every test's time in build/durations.
+TIMED = --durations=15 --junitxml=build/durations/$@.xml
+
+.PHONY: setup lint quick test pure processes known demo docs
 
 setup: .venv/.installed
 	@$(ETCD)
@@ -25,10 +28,20 @@ quick: lint
 	$(ON_EVERY_CORE) -m 'not long' $(QUICK)
 	$(BIN)/python -m tests.simulator --seeds 0:8 --jobs $(shell nproc)
 
-test: lint docs
-	$(ON_EVERY_CORE) $(PURE)
-	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(addprefix --ignore=,$(PURE) tests/known)  # or one worker ends with all of tests/slurm
-	$(BIN)/pytest -n $(WORKERS) --maxschedchunk 1 -rfsX tests/known  # last, as they would starve the others
+test: setup
+	@$(MAKE) --no-print-directory --jobs --output-sync lint docs pure
+	@$(MAKE) --no-print-directory processes
+
+pure: setup
+	$(ON_EVERY_CORE) $(TIMED) $(PURE)
+
+# Idle workers steal, or one would end with all of tests/slurm.
+processes: setup
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(TIMED) $(addprefix --ignore=,$(PURE) tests/known)
+
+# The open bugs' scripts. They pass whether or not their bug shows, so they are no part of `test`.
+known: setup
+	$(BIN)/pytest -n $(WORKERS) --maxschedchunk 1 -rfsX tests/known
 
 demo: .venv/.installed-demo
 	@$(ETCD)

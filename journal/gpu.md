@@ -76,3 +76,17 @@ under a new version's number, and the digest could not see it. The replica now c
 A review by reading found that a load left on the host whatever PyTorch does not move for itself: a module's extra state, and a
 learning rate that is a tensor. The constructor's trial loads, so making a `Trainer` was enough to take them off their GPU. A
 loaded tensor now goes to the device of the one that it replaces. The test that runs without a GPU uses the meta device.
+
+## A transform's thread had its own stream
+
+On one H200, at 29413084, a loop with a CUDA stream of its own trained on wrong bytes with no error, and ended 0.68 of the way from its plain twin. PyTorch keeps the current stream and device for each thread,
+so the `Loader`'s pool queued the transform on GPU 0's default stream, and nothing ordered that with the loop's. For the same reason, a transform's `.cuda()` went to GPU 0 in every trainer.
+
+| Option | |
+|---|---|
+| An `initializer` that sets the device, and an event that the loop waits for | Orders the result, but not what the transform reads: a constant that the loop has just made on its own stream. And every result needs `record_stream`, which cannot reach tensors inside a user's object. |
+| A stream for each of the pool's threads | The same two gaps. The transform's kernels could overlap the loop's, which they never did. |
+| **The thread takes the loop's stream, and with it the device** | The order is that of a transform called in the loop, so there is nothing to record. Only a loop that changes its stream between two batches needs the event. |
+
+**The test of digests that failed there was wrong itself.** It gave a CPU's replica a GPU's `device`, but since the one-pass step a CPU's replica hashes through `MomentHashes` and no longer asks its device.
+Only a GPU ran that test, so it had been wrong unseen. It now calls `goes_by`, as a resume does, and runs on a CPU too.

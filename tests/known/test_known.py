@@ -3,7 +3,7 @@
 A script is one case of its bug, and its docstring gives the promise, what happens and the likely cause. It
 exits with 1 while the bug shows, with 0 once the behaviour is right, and with 2 if it cannot tell. Many are
 races, so a miss is reported and fails nothing. But a script that crashes every time guards nothing, and
-fails. `make test` runs them after the other tests, which they would starve.
+fails. `make known` runs them.
 
 When you fix a bug, give it a test beside its part, and remove its scripts, its line in bugs.toml and its row
 in the README.
