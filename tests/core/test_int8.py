@@ -113,12 +113,12 @@ def test_rounding_has_no_bias_and_an_outlier_does_not_drown_its_neighbours(eithe
         assert errors[:, 1:].sum(1).var() == pytest.approx(errors[:, 1:].var(0).sum(), rel=0.15)
 
 
-@pytest.mark.parametrize("bad", [math.nan, -math.nan, math.inf, -math.inf, 1e20])
+@pytest.mark.parametrize("bad", [math.nan, -math.nan, math.inf, -math.inf, 1e34])
 def test_a_value_that_could_spoil_a_sum_is_reported_and_never_hidden(either, bad):
     source, packed = np.ones(384, np.float32), np.empty(99, np.float32)
-    assert int8.pack(source, 3, packed, 0) == 9
+    assert int8.pack(source, 3, packed, 0) == 3
     source[130] = bad
-    assert not math.isfinite(int8.pack(source, 3, packed, 0))
+    assert not int8.pack(source, 3, packed, 0) <= sums.LARGEST_TERM["float32"]
     int8.add([packed, packed], packed, 0)
     assert np.isnan(widen(packed)).reshape(3, -1).all(1).tolist() == [False, not math.isfinite(bad), False]
 

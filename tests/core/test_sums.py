@@ -53,9 +53,9 @@ def test_both_halves_write_the_same_bits_for_any_bits_at_any_alignment_and_nothi
 def test_scaling_past_the_cache_writes_the_same_from_any_place_in_a_line(start):
     for length in 0, 3, 16, 255, 1000, 5003:
         source, room = np.random.default_rng(length).random(length, "f4"), np.zeros(length + 40, "f4")
-        squares = scale(source, 3, room[start:][:length], is_cold=True)
+        largest = scale(source, 3, room[start:][:length], is_cold=True)
         assert np.array_equal(room, np.pad(source * 3, (start, 40 - start)))
-        assert squares == pytest.approx(np.square(source * 3).sum(), rel=1e-4)
+        assert largest == (source * 3).max(initial=0)
 
 
 @native
@@ -100,22 +100,24 @@ def test_scaling_rounds_and_widening_reads_as_pytorch_does():
     source = source[::2]
     for factor in 1, 37:
         packed, wide = np.empty(len(source), np.uint16), np.empty(len(source), np.float32)
-        squares = pytest.approx(float((source.double() * factor).square().sum()), rel=1e-4)
-        assert scale(source.numpy(), factor, packed) == squares
+        largest = float((source * factor).abs().max())
+        assert scale(source.numpy(), factor, packed) == largest
         widen(packed, wide)
         assert np.array_equal(wide, (source * factor).bfloat16().float())
-        assert scale(source.numpy(), factor, wide) == squares
+        assert scale(source.numpy(), factor, wide) == largest
         assert np.array_equal(wide, source * factor)
 
 
 @pytest.mark.usefixtures("each_half")
 @pytest.mark.parametrize(("read", "written"), [("f4", "f4"), ("f4", "u2"), ("f8", "f8")])
-def test_the_squares_are_not_finite_if_any_product_or_its_square_is_not(read, written):
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_no_product_hides_from_the_largest(read, written, is_cold):
     for place in 0, 4100, CHUNK + 4:
-        for bad in math.nan, -math.inf, math.sqrt(np.finfo(read).max) * 0.6:
+        for bad in math.nan, -math.nan, -math.inf, float(np.finfo(read).max) * 0.6, -(2.0**120):
             source = np.ones(CHUNK + 5, read)
             source[place] = bad
-            assert not math.isfinite(scale(source, 2, np.empty(len(source), written)))
+            largest = scale(source, 2, np.empty(len(source), written), is_cold)
+            assert largest == 2.0**121 if bad == -(2.0**120) else not math.isfinite(largest)
 
 
 @pytest.mark.usefixtures("each_half")

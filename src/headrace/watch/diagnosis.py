@@ -224,7 +224,7 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
 
 def _refused(run: Situation) -> Finding | None:
     if run.dropped(Reason.NON_FINITE) > NOTICEABLE / 10:
-        evidence = f"{plural(run.count('dropped/non_finite'), 'sample')} in gradients that were not finite"
+        evidence = f"{plural(run.count('dropped/non_finite'), 'sample')} in gradients too large or not finite"
         advice = "lower the learning rate, or look for NaN in what the ranks put"
         return Finding("non_finite", "gradients refused", evidence, advice)
     if run.dropped(Reason.SKIPPED) > NOTICEABLE:

@@ -25,7 +25,7 @@ typedef double f64 __attribute__((aligned(1), may_alias));
 typedef uint32_t u32 __attribute__((aligned(1), may_alias));
 typedef uint16_t u16 __attribute__((aligned(1), may_alias));
 
-enum { BLOCK = 32, SQUARES_RUN = 1 << 12, AHEAD_BYTES = 1024, LINE = 64 };
+enum { BLOCK = 32, AHEAD_BYTES = 1024, LINE = 64 };
 typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32, KERNELS } Kernel;
 static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2, 4}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4, 4};
 
@@ -102,52 +102,54 @@ INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
         block(__VA_ARGS__, at, (int)((to) - at));                                  \
     } while (0)
 
-/* Each lane has its own sum of squares, so that the additions do not wait for each other. The lanes are
- * emptied now and then, since a long sum in float32 stops growing. */
-#define SCALE(name, Real, Source, Target, STORED)                                  \
-    INLINE void name##_block(Job job, Real *lanes, Py_ssize_t at, int n) {         \
+/* Each lane keeps the bits of its largest size. As integers those rise with the size, and NaN's are highest. */
+#define SCALE(name, Real, Bits, SIZE, Source, Target, STORED)                      \
+    INLINE void name##_block(Job job, Bits *lanes, Py_ssize_t at, int n) {         \
         Real scaled[BLOCK];                                                        \
         const Source *source = (const Source *)job.inputs[0].buf + at;             \
         Target *out = (Target *)job.out + at;                                      \
         prefetch(source, sizeof scaled);                                           \
         for (int i = 0; i < n; i++) scaled[i] = source[i] * (Real)job.number;      \
-        for (int i = 0; i < n; i++) lanes[i] += scaled[i] * scaled[i];             \
+        for (int i = 0; i < n; i++) {                                              \
+            Bits bits;                                                             \
+            memcpy(&bits, scaled + i, sizeof bits);                                \
+            lanes[i] = Py_MAX(lanes[i], bits & SIZE);                              \
+        }                                                                          \
         for (int i = 0; i < n; i++) out[i] = STORED(scaled[i]);                    \
     }                                                                              \
+    INLINE Real name##_largest(const Bits *lanes) {                                \
+        Bits top = 0;                                                              \
+        Real largest;                                                              \
+        for (int i = 0; i < BLOCK; i++) top = Py_MAX(top, lanes[i]);               \
+        memcpy(&largest, &top, sizeof largest);                                    \
+        return largest;                                                            \
+    }                                                                              \
     INLINE double name(Job job) {                                                  \
-        double squares = 0;                                                        \
-        for (Py_ssize_t run = 0; run < job.elements; run += SQUARES_RUN) {         \
-            Real lanes[BLOCK] = {0};                                               \
-            Py_ssize_t end = Py_MIN(run + SQUARES_RUN, job.elements);              \
-            IN_BLOCKS(name##_block, run, end, job, lanes);                         \
-            for (int i = 0; i < BLOCK; i++) squares += lanes[i];                   \
-        }                                                                          \
-        return (Real)squares;                                                      \
+        Bits lanes[BLOCK] = {0};                                                   \
+        IN_BLOCKS(name##_block, 0, job.elements, job, lanes);                      \
+        return name##_largest(lanes);                                              \
     }
 #define AS_BFLOAT16(value) (uint16_t)(rounded(value) >> 16)
-SCALE(scale_f32, float, f32, f32, ONE_NAN)
-SCALE(scale_f64, double, f64, f64, ONE_NAN)
-SCALE(narrow, float, f32, u16, AS_BFLOAT16)
+SCALE(scale_f32, float, int32_t, INT32_MAX, f32, f32, ONE_NAN)
+SCALE(scale_f64, double, int64_t, INT64_MAX, f64, f64, ONE_NAN)
+SCALE(narrow, float, int32_t, INT32_MAX, f32, u16, AS_BFLOAT16)
 
 /* As scale_f32, but past the cache: an ordinary store first reads its line from memory. */
 INLINE double stream_f32(Job job) {
 #ifdef __x86_64__
     Py_ssize_t at = -(uintptr_t)job.out % LINE / sizeof(float);
     if ((uintptr_t)job.out % sizeof(float) || job.elements < at) return scale_f32(job);
-    float *source = job.inputs[0].buf, *out = job.out;
-    double squares = scale_f32((Job){job.kernel, job.inputs, 1, at, out, job.number});
-    while (at + BLOCK <= job.elements) {
-        float lanes[BLOCK] = {0}, scaled[BLOCK];
-        for (Py_ssize_t end = Py_MIN(at + SQUARES_RUN, job.elements); at + BLOCK <= end; at += BLOCK) {
-            Py_buffer block = {.buf = source + at};
-            scale_f32_block((Job){job.kernel, &block, 1, BLOCK, scaled, job.number}, lanes, 0, BLOCK);
-            for (int i = 0; i < BLOCK; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
-        }
-        for (int i = 0; i < BLOCK; i++) squares += lanes[i];
+    float *source = job.inputs[0].buf, *out = job.out, scaled[BLOCK];
+    int32_t lanes[BLOCK] = {0};
+    scale_f32_block(job, lanes, 0, (int)at);
+    for (; at + BLOCK <= job.elements; at += BLOCK) {
+        Py_buffer block = {.buf = source + at};
+        scale_f32_block((Job){job.kernel, &block, 1, BLOCK, scaled, job.number}, lanes, 0, BLOCK);
+        for (int i = 0; i < BLOCK; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
     }
     _mm_sfence(); /* or another process could hear of these values before it sees them */
-    Py_buffer rest = {.buf = source + at};
-    return (float)(squares + scale_f32((Job){job.kernel, &rest, 1, job.elements - at, out + at, job.number}));
+    scale_f32_block(job, lanes, at, (int)(job.elements - at));
+    return scale_f32_largest(lanes);
 #else
     return scale_f32(job);
 #endif
@@ -182,14 +184,14 @@ static PyObject *check_and_work(int kernel, const Py_buffer *inputs, Py_ssize_t 
     Job job = {(Kernel)kernel, inputs, count, sound ? out->len / OUT_BYTES[kernel] : 0, out->buf, number};
     for (Py_ssize_t i = 0; sound && i < count; i++) sound = inputs[i].len == job.elements * IN_BYTES[kernel];
     if (!sound) return PyErr_Format(PyExc_ValueError, "the inputs and the output differ in length");
-    double squares;
+    double largest;
     Py_BEGIN_ALLOW_THREADS
-    squares = dispatch(job);
+    largest = dispatch(job);
     Py_END_ALLOW_THREADS
-    return PyFloat_FromDouble(squares);
+    return PyFloat_FromDouble(largest);
 }
 
-/* run(kernel, tuple of inputs, out, number) returns a scaling's sum of squares, and otherwise 0. */
+/* run(kernel, tuple of inputs, out, number) returns the size of a scaling's largest product, and otherwise 0. */
 static PyObject *run(PyObject *module, PyObject *arguments) {
     int kernel;
     double number;

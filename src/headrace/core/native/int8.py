@@ -58,12 +58,10 @@ def blocks_for(values: int) -> int:
 def pack(source: Array, factor: float, out: Array, seed: int) -> float:
     """`out` becomes the blocks of `source * factor`, the last filled up with zeros. Both are float32.
 
-    Block n has the seed `seed + n`. Returns the largest product's square in float32, a test for finiteness.
+    Block n has the seed `seed + n`. Returns the size of the largest product, or NaN if any is NaN.
     """
     _check(out, blocks_for(len(source)), source)
-    largest = run(BlockKernel.PACK, (np.ascontiguousarray(source),), out, factor, seed)
-    with np.errstate(all="ignore"):
-        return float(np.float32(largest * largest))
+    return run(BlockKernel.PACK, (np.ascontiguousarray(source),), out, factor, seed)
 
 
 def add(terms: Sequence[Array], out: Array, first: int, divisor: int = 1) -> None:

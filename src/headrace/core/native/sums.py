@@ -27,6 +27,10 @@ Vector = NDArray[Any]
 CHUNK = 1 << 15  # elements: the running sum stays in the core's own cache while the terms stream past
 UPPER, SHIFT, HALF = np.uint32(0xFFFF0000), np.uint32(16), np.uint32(0x7FFF)
 
+# The largest value that one trainer may add to a sum, by the vector's dtype. In float32 the sum of 2^14
+# trainers' stays finite, and in float64 so does its square, which a norm takes.
+LARGEST_TERM = {"float32": 2.0**113, "float64": 2.0**480}
+
 
 class Kernel(IntEnum):
     """Numbered as in _sums.c."""
@@ -58,8 +62,7 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
 def scale(source: Vector, factor: float, out: Vector, is_cold: bool = False) -> float:
     """`out` becomes `source * factor`: in the same dtype, or from float32 as bfloat16 if it is uint16.
 
-    Returns the sum of the squares of the products, in the source's precision. It is a test for finiteness:
-    its last bits depend on whether the native half was built. `out` may be `source`.
+    Returns the size of the largest product, or NaN if any is NaN. `out` may be `source`.
     `is_cold` says that `out` is not in the cache, and would not stay there until it is read.
     """
     kernel = _SCALES.get(source.dtype.char + out.dtype.char)
@@ -91,8 +94,8 @@ def squares_in_numpy(values: Vector) -> float:
 
 
 def run_in_numpy(kernel: Kernel, inputs: tuple[Vector, ...], out: Vector, number: float) -> float:
-    """`number` is a sum's divisor or a scaling's factor. Returns a scaling's sum of squares, or 0."""
-    squares = 0.0
+    """`number` is a sum's divisor or a scaling's factor. Returns what `scale` does, or 0."""
+    largest = np.float64(0)
     with np.errstate(all="ignore"):
         for at in range(0, len(out), CHUNK):
             chunks, place = [vector[at : at + CHUNK] for vector in inputs], out[at : at + CHUNK]
@@ -103,8 +106,8 @@ def run_in_numpy(kernel: Kernel, inputs: tuple[Vector, ...], out: Vector, number
             elif kernel in _ADDS.values():
                 _add_plain(chunks, place, number)
             else:
-                squares += _scale(chunks[0], place, number)
-        return float(inputs[0].dtype.type(squares))
+                largest = np.maximum(largest, _scale(chunks[0], place, number))
+    return float(largest)
 
 
 def _add_plain(terms: list[Vector], out: Vector, divisor: float) -> None:
@@ -133,13 +136,13 @@ def _add_pairs(terms: list[Vector], out: Vector, divisor: float) -> None:
 
 def _scale(source: Vector, out: Vector, factor: float) -> float:
     scaled = np.multiply(source, source.dtype.type(factor), out=out if out.dtype == source.dtype else None)
-    squares = float(np.einsum("i,i->", scaled, scaled))
+    largest = float(np.abs(scaled).max())
     if scaled is out:
         _unify_nans(out)
     else:
         _round(scaled, np.empty(len(out), np.uint32))
         np.right_shift(scaled.view(np.uint32), SHIFT, out=out, casting="unsafe")
-    return squares
+    return largest
 
 
 def _split(pairs: Vector, halves: Vector) -> Vector:

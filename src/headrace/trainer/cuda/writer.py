@@ -78,7 +78,7 @@ class _Copy:
 
     remembered: dict[int, int | None]  # see `DeviceWriter._remembered`
     numbers: list[int]
-    squares: Tensor  # their sum of squares, on the host once the copy is done
+    largest: Tensor  # the size of their largest value, on the host once the copy is done
     done: Any  # an event
 
 
@@ -109,7 +109,7 @@ class DeviceWriter:
         while self._copies and (wait or self._copies[0].done.query()):
             self._copies[0].done.synchronize()
             copy = self._copies.popleft()
-            self.finite = self.finite and math.isfinite(float(copy.squares))
+            self.finite = self.finite and self._gradients.can_sum(float(copy.largest))
             if self.finite:
                 self._done.update(copy.numbers)
                 self._remembered.update(copy.remembered)
@@ -166,12 +166,12 @@ class DeviceWriter:
         gradients, factors = self._gradients, self._weigh(numbers, samples)
         values = gradients.values_in(vector)
         runs = _runs([gradients.padded(gradients.places[number]) for number in numbers])
-        norms = torch._foreach_norm([gradients.flat[run.start : run.stop] for run in runs])
-        squares = torch.stack(norms).square().sum()
+        norms = torch._foreach_norm([gradients.flat[run.start : run.stop] for run in runs], math.inf)
+        largest = torch.stack(norms).max()
         gradients.pinning.pin(values)  # a copy into memory that is not pinned would hold up the host
         pieces = [(gradients.narrow(run, self._seed), values[gradients.entries(run)]) for run in runs]
-        squares, done = gradients.pinning.start_download(pieces, squares)
-        self._copies.append(_Copy(factors if remember else {}, numbers, squares, done))
+        largest, done = gradients.pinning.start_download(pieces, largest)
+        self._copies.append(_Copy(factors if remember else {}, numbers, largest, done))
 
 
 def _groups(gradients: DeviceGradients, numbers: list[int]) -> Iterator[list[int]]:

@@ -12,6 +12,7 @@ parameters has a flag too, after the others.
 This module has the layout, and hands a mean to the optimizer. `writer.py` fills the vector.
 """
 
+import logging
 import math
 import random
 import warnings
@@ -28,10 +29,16 @@ from headrace.core.native import int8, sums
 from headrace.core.native.hashing import usable_threads
 from headrace.trainer.threads import side_by_side
 
+log = logging.getLogger(__name__)
+
 ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes
 VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
 COLD_BYTES = 16 << 20  # a vector of this size does not stay in the cache from one round to the next
 HOST = torch.device("cpu")
+TOO_LARGE = (
+    "A gradient times its batch's samples is %.1e, and only %.1e can be summed over trainers, so it is "
+    "refused. Unless the training has blown up, divide the loss by a constant, or train in float64."
+)
 
 
 def as_real(tensor: Tensor) -> Tensor:
@@ -67,6 +74,8 @@ class Gradients:
         self.value_bytes = 1 if self.blocks else 2 if self.pairs else self.dtype.itemsize
         self._flags_at = self.elements_holding(range(self.count)).stop
         self._seeds = random.Random(0)
+        self._largest_term = sums.LARGEST_TERM[self.dtype.name]
+        self._has_warned_of_size = False
         self.elements = self._flags_end = self._flags_at + len(parameters)
         self._row_flags: dict[int, slice] = {}  # by the parameter's number
         for number, parameter in enumerate(parameters):
@@ -103,10 +112,16 @@ class Gradients:
     def write(self, source: NDArray[Any], factor: int, vector: NDArray[Any], start: int, seed: int) -> bool:
         """The values from `start` on become `source * factor`. False if they could spoil a sum."""
         out = self.values_in(vector)[self.entries(range(start, start + len(source)))]
-        # If even the squares are finite, no sum of such gradients can overflow.
         if self.blocks:
-            return math.isfinite(int8.pack(source, factor, out, seed + start // int8.VALUES))
-        return math.isfinite(sums.scale(source, factor, out, is_cold=vector.nbytes >= COLD_BYTES))
+            return self.can_sum(int8.pack(source, factor, out, seed + start // int8.VALUES))
+        return self.can_sum(sums.scale(source, factor, out, is_cold=vector.nbytes >= COLD_BYTES))
+
+    def can_sum(self, largest: float) -> bool:
+        """Whether values of up to this size can be added to all other trainers'."""
+        if self._largest_term < largest < math.inf and not self._has_warned_of_size:
+            self._has_warned_of_size = True
+            log.warning(TOO_LARGE, largest, self._largest_term)
+        return largest <= self._largest_term
 
     def flags_in(self, vector: NDArray[Any]) -> NDArray[Any]:
         return vector[self._flags_at : self._flags_end]

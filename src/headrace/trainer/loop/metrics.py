@@ -59,7 +59,7 @@ def weight_size(parameters: Sequence[Tensor], version: int) -> float:
     spread = (local(each).detach() for each in parameters[:: len(parameters) // SIZED_TENSORS + 1])
     squares = [
         each.as_strided([min(each.numel(), SIZED_VALUES)], [each.numel() // SIZED_VALUES or 1])
-        .abs().float().square().mean().to(parameters[0].device)
+        .abs().double().square().mean().to(parameters[0].device)
         for each in spread
         if type(each) is Tensor and each.layout is torch.strided and each.numel() and each.is_contiguous()
     ]  # fmt: skip

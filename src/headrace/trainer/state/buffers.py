@@ -6,8 +6,9 @@ measured from a sentinel (infinite, NaN or huge, as a running minimum starts), s
 the new value. It does so too where a value has shrunk so far that the change would round it away. A
 floating buffer's part therefore has a second half: the weight of those who sent a value.
 
-A float32 vector lacks the range of a float64 buffer. So a small one has several *lanes*, each in its own
-power of two, and every change travels in the lane that suits its size. Sums of lanes are still sums.
+A float32 vector lacks the range for a variance in physical units, times the samples that weigh it. So a
+floating buffer has several *lanes*, each in its own power of two, and every change travels in the lane that
+suits its size. Sums of lanes are still sums.
 """
 
 import logging
@@ -21,14 +22,16 @@ from torch import Tensor, nn
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import MOST_MAXIMA, Maxima
+from headrace.core.native.sums import LARGEST_TERM
 from headrace.trainer.gradients.gradients import as_real
 
 log = logging.getLogger(__name__)
 
 SENTINEL_FROM = 1e12
 SHRUNK_TO = 1 / 16
-MOST_SUMMED = 1 << 14  # this many trainers' vectors must add up without overflowing
-LANE_BITS, LANES, MOST_IN_LANES = 160, 13, 4096
+LANE_BITS = 160
+FEW_LANES = 3  # for sizes of 10^-77 to 10^77
+ALL_LANES, MOST_IN_ALL_LANES = 13, 4096  # for all of float64, in a buffer of at most so many values
 SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 
@@ -77,7 +80,8 @@ class Statistic(Buffer):
         self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
         double = as_real(self.settled).dtype == torch.float64
-        self._lanes = LANES if narrow and double and self._count <= MOST_IN_LANES else 1
+        lanes = ALL_LANES if double and self._count <= MOST_IN_ALL_LANES else FEW_LANES
+        self._lanes = lanes if narrow and not self._whole else 1
         self._powers = (np.arange(self._lanes)[:, None] - self._lanes // 2) * LANE_BITS
         self._senders_at = self._lanes * self._count
         self.elements = self._senders_at + (0 if self._whole else self._count)
@@ -103,7 +107,7 @@ class Statistic(Buffer):
             change[replaced] = now[replaced]
             out[self._senders_at :] = replaced * (weight * samples)
         out[: self._senders_at] = self._into_lanes(change * weight) * float(samples)
-        fits = bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
+        fits = bool(np.abs(out).max() <= LARGEST_TERM[out.dtype.name])
         if not fits and not self._has_warned:
             self._has_warned = True
             log.warning("The buffer %s is not finite or too large, so the gradient is refused.", self.name)
@@ -144,7 +148,8 @@ class Statistic(Buffer):
     def _into_lanes(self, change: NDArray[Any]) -> NDArray[Any]:
         if self._lanes == 1:
             return change
-        power = np.clip(np.rint(np.frexp(change)[1] / LANE_BITS), -(LANES // 2), LANES // 2) * LANE_BITS
+        outermost = self._lanes // 2
+        power = np.clip(np.rint(np.frexp(change)[1] / LANE_BITS), -outermost, outermost) * LANE_BITS
         return np.ldexp(np.where(power == self._powers, change, 0), -self._powers).ravel()
 
     def _out_of_lanes(self, mean: NDArray[Any], moved: NDArray[Any]) -> NDArray[Any]:

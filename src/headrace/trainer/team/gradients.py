@@ -133,6 +133,8 @@ def outline_of(grad: Tensor | None) -> list[float]:
     sample = values[:: len(values) // SAMPLED_VALUES | 1].double()
     direction = torch.arange(1, len(sample) + 1).to(sample).square().sin()
     norm = torch.linalg.vector_norm(values, dtype=torch.promote_types(values.dtype, torch.float32))
+    if not 1e-15 < norm < math.inf:  # float32 cannot hold such squares
+        norm = torch.linalg.vector_norm(values, dtype=torch.float64)
     return [float(norm), float(sample @ direction / direction.norm())]
 
 
