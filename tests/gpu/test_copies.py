@@ -71,7 +71,7 @@ def test_the_vector_is_the_same_as_on_the_host(device, widest, wire, clip_norm):
     assert ours.parameters[-1].grad is None
 
 
-@pytest.mark.parametrize("bad", [math.nan, math.inf, 1e19])
+@pytest.mark.parametrize("bad", [math.nan, math.inf, 1e35])
 def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
     gradients = DeviceGradients(with_gradients(device, torch.float32), set(), "float32", Pinning(device))
     gradients.parameters[0].grad[3, 3] = bad

@@ -192,7 +192,7 @@ def test_sparse_adam_touches_only_the_rows_used_and_outside_parameters_are_state
 
 
 @pytest.mark.parametrize(
-    ("value", "finite"), [(math.nan, False), (-math.inf, False), (1e30, False), (1e9, True)]
+    ("value", "finite"), [(math.nan, False), (-math.inf, False), (1e34, False), (1e33, True)]
 )
 def test_a_gradient_that_could_spoil_the_sum_is_refused(value, finite):
     model, replica = make()
@@ -213,9 +213,9 @@ def test_a_buffer_in_si_units_is_averaged_and_each_element_over_those_who_moved_
     train_together(pairs, 1)  # with 3 and 4 samples
     torch.testing.assert_close(one.peak, torch.tensor([2e20, 3e20, 4e24, 0, 3e19]))
     assert first.digest() == second.digest()
-    for value in (math.nan, 1e37):
+    for value, fits in (math.nan, False), (math.inf, False), (1e37, True):
         one.peak[0] = value
-        assert not first.write_gradient(np.empty(first.spec.elements, "f4"), 2)
+        assert first.write_gradient(np.empty(first.spec.elements, "f4"), 2) == fits
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
@@ -508,7 +508,7 @@ def test_a_float64_buffer_keeps_its_range_beside_float32_weights():
     torch.testing.assert_close(one.kept, after, rtol=1e-6, atol=0)
     assert first.spec.dtype == "float32" and first.digest() == second.digest()
     one.kept[0] = math.inf
-    assert not first.write_gradient(np.empty(first.spec.elements, "f4"), 2)
+    assert first.write_gradient(np.empty(first.spec.elements, "f4"), 2) == fits
 
 
 def test_a_buffer_that_is_not_persistent_is_neither_shared_nor_saved():

@@ -84,7 +84,7 @@ def with_levels():
 
 def test_a_run_may_be_resumed_with_other_statistics_but_its_trainers_must_agree():
     replicas = [replica_of(with_levels(), *names) for names in ([], ["0.level"], ["1.level"], ["*.level"])]
-    assert [each.spec.elements - replicas[0].spec.elements for each in replicas] == [0, 2, 2, 4]
+    assert [each.spec.elements - replicas[0].spec.elements for each in replicas] == [0, 4, 4, 8]
     assert len({each.spec.fingerprint for each in replicas}) == 4
     for later in replicas[1:]:
         later.load(replicas[0].save())

@@ -193,7 +193,8 @@ def test_blocks_are_sent_whole_during_backward_and_again_after_a_change(loop_of,
     monkeypatch.setattr(streaming, "LEAST_BYTES", streaming.LEAST_BYTES // 4)  # as many values as in float32
     loop = loop_of(build(), wire="int8")
     loop.run(2)
-    assert loop.replica.spec.blocks and loop.resends == 0 and loop.early[1] > 0.99
+    assert loop.replica.spec.blocks and loop.resends == 0
+    assert loop.early[1] * loop.replica.spec.elements > 0.996 * loop.replica._gradients.elements
     loop.run(
         1, loop.backward, lambda: [p.grad.mul_(2) for p in loop.model.parameters() if p.grad is not None]
     )
@@ -324,7 +325,7 @@ def test_autograd_grad_sends_nothing_and_a_graph_of_the_gradient_does_no_harm(lo
     assert loop.resends == 0 and min(loop.early[1:]) > 0.99
 
 
-@pytest.mark.parametrize("bad", [math.nan, math.inf, 1e19])
+@pytest.mark.parametrize("bad", [math.nan, math.inf, 1e35])
 @pytest.mark.parametrize("mended", [False, True])
 def test_nothing_that_is_not_finite_is_announced_and_the_loop_may_still_mend_it(loop_of, bad, mended):
     loop = loop_of()
