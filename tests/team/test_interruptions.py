@@ -56,7 +56,7 @@ def test_an_interrupted_team_commits_what_it_holds(tmp_path, kind):
             assert headrace.Ledger.open(rig.directory).committed >= held > 0, f"{case}\n{told}"
             closes = [row["committed"] >= row["closed"] for row in notes if "closed" in row]
             ended = ENDED.get(case.way, 0)
-            assert closes == [True] * bool(ended), f"{case}\n{told}"
+            assert closes == [True] * (case.way in (*ENDED, "except")), f"{case}\n{told}"
             if (case.loop, case.way) != ("lightning", "SIGUSR1"):  # its next collective finds a dead teammate
                 assert sum("ended" in row for row in notes) == ended, f"{case}\n{told}"
             assert "Leaving the run failed" not in told, case
