@@ -32,3 +32,5 @@ At 100 MB the crowd's noise was larger than any difference. A batch norm's part 
 **What changes for a run that blows up.** Gradients of 1e19 to 1e34 were refused, and are now applied, as PyTorch would. So such a run overflows its weights sooner, where it used to stand still.
 
 **A wrong guess.** We expected the int8 wire to fail at the small end, as its least top is 2^-80. Its guard takes a finer coding there, and gradients of 1e-26 arrive within 5%.
+
+**A mistake.** The new lanes made a batch norm's vector longer and left the fingerprint alone, so a run of format 7 refused its own script. `tests/stored` showed it. The statistics' lengths are now in the fingerprint.

@@ -508,7 +508,7 @@ def test_a_float64_buffer_keeps_its_range_beside_float32_weights():
     torch.testing.assert_close(one.kept, after, rtol=1e-6, atol=0)
     assert first.spec.dtype == "float32" and first.digest() == second.digest()
     one.kept[0] = math.inf
-    assert first.write_gradient(np.empty(first.spec.elements, "f4"), 2) == fits
+    assert not first.write_gradient(np.empty(first.spec.elements, "f4"), 2)
 
 
 def test_a_buffer_that_is_not_persistent_is_neither_shared_nor_saved():

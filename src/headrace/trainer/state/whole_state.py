@@ -146,6 +146,7 @@ class WholeState:
         # A CPU and a GPU round differently, even if the trial's few steps do not show it.
         places = [parameter.device.type for parameter in self._parameters]
         return [
+            *(each.elements for each in self.buffers.statistics),  # a release may change those
             self.structure.digest,
             *(value and float(value) for value in (self._clip_norm, self._ema_decay)),
             places,
