@@ -26,7 +26,6 @@ class Run:
     steps: set = field(default_factory=set)  # that its own simulations have put
     uses: dict = field(default_factory=lambda: defaultdict(list))  # each sample's fresh ones, as versions
     saved: set = field(default_factory=set)
-    borrows: bool = False  # its save is another run's, which may delete it
     has_one_witness: bool = True  # one stager has seen every use, and has saved it
 
 
@@ -66,7 +65,7 @@ class History:
 
     def copy(self, run):
         self.runs.append(copy := deepcopy(run))
-        copy.directory, copy.borrows = self.top / f"copy-{len(self.runs)}", True
+        copy.directory = self.top / f"copy-{len(self.runs)}"
         shutil.copytree(run.directory, copy.directory)
         if has_new_secret := self.random.random() < 0.7:
             (copy.directory / "secret").write_text(self.random.randbytes(32).hex())
@@ -114,14 +113,14 @@ class History:
         run.has_one_witness &= nodes == 1
         self.judge_uses(run, job)
         if is_whole := replays and ending in ("drain", "stop"):
-            run.saved, run.borrows = run.saved | committed, False
+            run.saved = run.saved | committed
         run.has_one_witness &= ending in ("drain", "stop")
         if replays and ending == "drain":
             history = history_of(job.version, job.forks)
             assert not [each for each in run.saved if history.isdisjoint(run.uses[each])], "not served again"
-        self.judge_disk(run)
+        self.judge_disk()
         if is_whole and not any(line.startswith(("copy", "put")) for line in self.story):
-            files = [path for name in ("run", "scratch") for path in (self.top / name).rglob("*-*-*.*")]
+            files = (self.top / "run").rglob("*-*-*.*")
             assert sum(path.suffix in (".samples", ".partial") for path in files) <= nodes, "old files stay"
 
     def train(self, run, job):
@@ -140,11 +139,9 @@ class History:
                 assert is_fresh or any(stands), "an undone sample was replayed"
                 run.uses[sample] += [version] * is_fresh
 
-    def judge_disk(self, last):
+    def judge_disk(self):
         for run in self.runs:
             found = self.player.saved(run.directory)
-            if run.borrows and run is not last:
-                run.saved &= found
             assert run.saved <= found, f"{run.directory.name} has lost {len(run.saved - found)} saved samples"
             assert {step for step, _ in found} <= run.steps, f"{run.directory.name} has another run's samples"
             run.saved = found

@@ -2,15 +2,18 @@
 
 import shutil
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from headrace.client import prune
 from headrace.core.columns import with_meaning
+from headrace.core.settings.run import Run
 from headrace.core.stored.meanings import meaning_of
 from headrace.core.stored.records import EventBatch, Reason
 from headrace.launch.rundir import create_run
-from tests.histories.in_process import SCHEMA, Job
-from tests.histories.model import ROWS, play
+from tests.histories.in_process import SCHEMA, Job, read_record
+from tests.histories.model import ROWS, change, play
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -21,7 +24,7 @@ def test_a_random_history_loses_no_save_and_serves_nothing_wrongly(seed, tmp_pat
 @pytest.fixture
 def launch(tmp_path):
     (tmp_path / "run").mkdir(0o700)
-    create_run(tmp_path / "run", {"staging": {"carry_over_dir": str(tmp_path / "scratch")}})
+    create_run(tmp_path / "run", {})
     random = Random(0)
     return lambda nodes=1, name="run": Job(tmp_path / name, nodes, random)
 
@@ -111,10 +114,28 @@ def test_saved_samples_of_format_6_take_the_fresh_ones_meaning(launch, monkeypat
 
 
 def test_a_copy_in_the_originals_place_leaves_its_files(launch, tmp_path):
+    change(SimpleNamespace(directory=tmp_path / "run"), carry_over_dir="../scratch")
     train(launch(), [0])
     shutil.copytree(shutil.move(tmp_path / "run", tmp_path / "moved"), tmp_path / "run")
     train(launch(), [1])
     assert saved_steps(tmp_path / "moved") == {0}
+
+
+def test_nothing_outside_the_directory_goes_but_by_a_prune_that_spares_each_copy(
+    launch, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(prune, "_saves_of", lambda run: read_record(run.directory)[0].past.saves)
+    change(SimpleNamespace(directory=tmp_path / "run"), carry_over_dir="../scratch")
+    for step in 0, 1:
+        train(launch(), [step])
+    shutil.copytree(tmp_path / "run", tmp_path / "original")  # so the clone has every inode and name
+    for step in 2, 3:
+        train(launch(), [step])
+    files = sorted(tmp_path.rglob("*.samples"), key=lambda path: path.name.split("-")[1])
+    assert len(files) == 4 and saved_steps(tmp_path / "original") == {0, 1}
+    clone, original = (Run.open(tmp_path / name) for name in ("run", "original"))
+    assert set(prune.spare_files([clone])) == set(files[:3])
+    assert prune.spare_files([clone, original]) == prune.spare_files([original]) == files[:1]
 
 
 def test_a_run_that_has_moved_still_deletes_its_own_files(launch, tmp_path):

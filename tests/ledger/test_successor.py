@@ -9,7 +9,7 @@ from msgspec.structs import replace
 import headrace
 from headrace.core.messages import Answer, Standing
 from headrace.core.settings.run import Run
-from headrace.core.stored.records import CommitPointer, Phase
+from headrace.core.stored.records import CommitPointer, Phase, TermStart
 from headrace.follower import service
 from headrace.launch.rundir import create_run
 from headrace.ledger import source
@@ -28,8 +28,12 @@ def closed(tmp_path):
     return Run.open(tmp_path)
 
 
-def answer_with(monkeypatch, closes, founding=0):
-    answer = Answer(pointer=CommitPointer(serial=999, closes=closes, founding=founding), status={})
+RESUMED = Book().pointer(0.0).identity  # the founding that a run with none gets
+TERM, OTHER_TERM = TermStart(7, -1, 0), TermStart(8, -1, 0)
+
+
+def answer_with(monkeypatch, closes, founding=RESUMED, **more):
+    answer = Answer(pointer=CommitPointer(serial=999, closes=closes, founding=founding, **more), status={})
     monkeypatch.setattr(source, "ask", lambda *_: Replies(answer, [0]))
 
 
@@ -41,13 +45,24 @@ def test_a_leader_is_believed_only_if_it_has_the_close_on_disk(closed, monkeypat
 
 @pytest.mark.parametrize("phase", [Phase.CLOSED, Phase.RUNNING])
 @pytest.mark.parametrize(
-    ("own", "live", "is_one_run"), [(5, 5, True), (5, 6, False), (0, 1, True), (0, 6, False)]
+    ("own", "live", "is_one_run"),
+    [(5, 5, True), (5, 6, False), (0, RESUMED, True), (0, 1, False), (0, 6, False)],
 )
 def test_nor_if_it_has_another_founding(closed, monkeypatch, phase, own, live, is_one_run):
     head = replace(Book().pointer(0.0), phase=phase, closes=1, founding=own)
     (closed.keeper_directory(0) / "head.json").write_bytes(head.to_json())
     answer_with(monkeypatch, closes=3, founding=live)
     assert (source.Source.with_records(closed).pointer.serial == 999) == is_one_run
+
+
+@pytest.mark.parametrize(("terms", "is_one_run"), [((TERM, OTHER_TERM), True), ((OTHER_TERM,), False)])
+def test_runs_to_which_an_earlier_release_gave_one_founding_go_by_their_terms(
+    closed, monkeypatch, terms, is_one_run
+):
+    head = replace(Book().pointer(0.0), phase=Phase.CLOSED, closes=1, founding=1, terms=(TERM,))
+    (closed.keeper_directory(0) / "head.json").write_bytes(head.to_json())
+    answer_with(monkeypatch, closes=3, founding=1, terms=terms)
+    assert source.has_successor(closed) is not is_one_run
 
 
 def test_no_order_for_a_closed_run_reaches_its_successor(closed, monkeypatch):

@@ -182,3 +182,16 @@ def test_only_an_earlier_releases_run_may_have_another_structure_and_another_len
     ours, runs = ModelSpec(80, "float32", 1, structure=1), ModelSpec(85, "float32", 2, structure=2)
     assert fits(ours, runs, RunWeights(first=None))
     assert not fits(ours, runs, RunWeights(first=FirstWeights()))
+
+
+@pytest.mark.parametrize("job", [BY_HAND, ANOTHER_JOB])
+def test_after_a_crash_of_everything_a_restart_with_other_weights_is_enough(job):
+    with with_first_weights((0, 0)) as (run, _):
+        run.kill("trainer-0")
+        run.restart(*KEEPERS, "stager-0")
+        run.site.truth.job = job
+        run.start("trainer-0", "trainer-1")
+        run.resume("feeder-0")
+        run.until("both train", lambda: all(run.loop(f"trainer-{n}").contributed_at > 0 for n in (0, 1)), 30)
+        assert run.committed == 1 and run.pointer.commit.untrained
+        run.close_and_audit()

@@ -81,6 +81,7 @@ def test_the_chosen_state_is_the_next_version_and_no_held_sample_goes_untrained(
         states = {"earlier": {earlier.commit.state}, "latest": {before.state}}
         assert after.state in states.get(source, run.site.truth.initial)
         assert run.errors == [REPLACED, REPLACED]
+        assert before.commit.has_updates and after.commit.has_updates is (source != "scratch")
         ledger = run.close_and_audit().ledger
         survives = {each.version: each.survives for each in ledger.versions()}
         assert (survives[earlier.version], survives[reached]) == (source != "scratch", source == "latest")

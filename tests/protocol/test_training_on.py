@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import GroupReport
+from headrace.core.messages import GroupReport, Leave
 from headrace.core.monitoring.metrics import MetricsHistory
 from headrace.core.settings.config import Config
 from headrace.core.settings.run import Run
@@ -231,3 +231,92 @@ def test_a_validation_that_is_shorter_than_lost_after_s_does_not_end_training_on
         run.until("it trains on", lambda: log_state.training_on_from, 20)
         run.keep_busy("trainer-0", 40)
         run.train(10, within_s=45)
+
+
+def closes_as_cut(run, within_s=150):
+    run.until("it has closed", lambda: run.pointer.attendance, within_s)
+    return FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut
+
+
+def begin_training_on(run):
+    run.train(20)
+    run.site.posts["rank-0"].program.finishing = True
+    run.stop(patience_s=None)
+    log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+    run.until("it trains on", lambda: log_state.training_on_from, 20)
+    return run.version
+
+
+@pytest.mark.parametrize("length", [{"train_on_versions": 1000}, {"train_on_s": 60}], ids=str)
+def test_training_on_that_the_settings_ask_for_and_that_never_begins_is_cut(length):
+    settings = {"wait_for_trainer_s": 10, "max_replays": 1} | length
+    with story(homes=(0,), checkpoint_every_s=0.5, put_samples=4, waits=settings) as run:
+        run.pause("rank-0")  # until all is committed, so that nothing has to be undone
+        run.wait(15)
+        run.pause("trainer-0")
+        run.resume("rank-0")
+        run.wait(1)
+        run.stop(patience_s=None)
+        assert closes_as_cut(run)
+
+
+@pytest.mark.parametrize("dead", [["trainer-0"], ["stager-0", "trainer-0"]], ids=str)
+def test_time_does_not_make_up_for_trainers_that_died(dead):
+    with story(homes=(0,), checkpoint_every_s=1.0, waits={"train_on_s": 10, "wait_for_node_s": 20}) as run:
+        begin_training_on(run)
+        run.wait(3)
+        run.kill(*dead)
+        assert closes_as_cut(run)
+
+
+@pytest.mark.parametrize("fault", ["none", "trainer dies", "node is cut off", "keepers are down"])
+def test_only_time_in_which_versions_were_made_counts(fault):
+    with story(homes=(0,), checkpoint_every_s=1.0, lost_after_s=60.0, waits={"train_on_s": 10}) as run:
+        began = begin_training_on(run)
+        run.wait(3)
+        pace = (run.version - began) / 3
+        down = {"trainer dies": ["trainer-0"], "keepers are down": KEEPERS}.get(fault, [])
+        run.kill(*down)
+        if fault == "node is cut off":
+            run.cut("node-0", list(KEEPERS))
+        run.wait(15 * (fault != "none"))
+        run.site.network.cuts.clear()
+        run.site.network.retry(within_s=0.0)
+        run.start(*down)
+        assert not closes_as_cut(run)
+        versions = run.close_and_audit().ledger.versions()[began + 1 :]
+        made = sum(each.survives and each.loss is not None for each in versions)
+        assert made / pace == pytest.approx(10, rel=0.2)
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_a_choice_to_leave_outlives_every_process_that_heard_of_it(is_committed):
+    with story(homes=(0,), checkpoint_every_s=0.5, waits={"train_on_versions": 10**6}) as run:
+        begin_training_on(run)
+        run.train(10)
+        if is_committed:  # so that it has no commit to wait for
+            run.withhold_batches("trainer-0")
+            run.wait(3)
+        run.leave("trainer-0")
+        run.until("it has gone", lambda: not run.site.posts["trainer-0"].process.alive)
+        run.restart("stager-0", *KEEPERS)
+        assert not closes_as_cut(run)
+
+
+@pytest.mark.parametrize(("then", "is_cut"), [("nothing", False), ("a stop asks for more", True)])
+def test_a_script_may_end_its_loop_before_the_stream_ends(then, is_cut):
+    with story(homes=(0,), waits={"train_on_s": 60}) as run:
+        run.leave("trainer-0")
+        run.until("it has gone", lambda: not run.site.posts["trainer-0"].process.alive)
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(train_on=TrainOn(versions=VERSIONS) if is_cut else None)
+        assert closes_as_cut(run) is is_cut
+
+
+def test_a_trainer_that_an_error_makes_leave_has_not_chosen_to():
+    with story(homes=(0,), waits={"train_on_versions": 10**6}) as run:
+        begin_training_on(run)
+        run.train(10)
+        run.loop("trainer-0").driver.machine.departure.has_failed = True
+        run.leave("trainer-0")
+        assert run.next(Leave).message.has_failed and closes_as_cut(run)

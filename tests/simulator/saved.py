@@ -31,7 +31,7 @@ class File(io.BytesIO):
 class Folder:
     """Stands in for storage.sample_files.Folder. A file has its bytes only once it is finished."""
 
-    path, place = Path("carry-over"), SavePlace(b"carry-over", 1)
+    path, place = Path("carry-over"), SavePlace(b"carry-over")
 
     def __init__(self, pointer: Callable) -> None:
         self.files, self._pointer = {}, pointer

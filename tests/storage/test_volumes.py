@@ -5,11 +5,9 @@ from pathlib import Path
 import pytest
 
 from headrace.core.settings.run import Run
-from headrace.core.stored.eras import SampleSave
 from headrace.launch.rundir import create_run
 from headrace.storage import volumes
 from headrace.storage.copies import is_in_doubt, note_home
-from headrace.storage.sample_files import FileName, Folder
 
 DISK, SHARE = "ext4 /dev/vg/run", "nfs4 filer:/runs"
 CASES = {
@@ -26,7 +24,7 @@ CASES = {
 
 
 @pytest.mark.parametrize(("first", "then", "boot", "name", "is_same"), CASES.values(), ids=CASES)
-def test_only_the_volume_itself_vouches_and_deletes(first, then, boot, name, is_same, tmp_path, monkeypatch):
+def test_only_the_volume_itself_vouches(first, then, boot, name, is_same, tmp_path, monkeypatch):
     def mount(volume: str, boot: str, name: str) -> None:
         point = str(home.resolve()).replace(" ", r"\040")
         table = f"1 0 8:1 / / rw - xfs /dev/root rw\n2 1 8:2 / {point} rw shared:1 - {volume} rw\n"
@@ -34,17 +32,15 @@ def test_only_the_volume_itself_vouches_and_deletes(first, then, boot, name, is_
         monkeypatch.setattr(volumes, "_read", lambda path: files[Path(path).name].encode())
 
     (home := tmp_path / "my r\u00fcn").mkdir()
-    create_run(home, {"run": {"keepers": ["127.0.0.1:1"]}, "staging": {"carry_over_dir": str(tmp_path)}})
+    create_run(home, {"run": {"keepers": ["127.0.0.1:1"]}})
     run = Run.open(home)
     mount(first, "boot", "name")
     (keeper := run.keeper_directory(0)).mkdir(exist_ok=True)
     note_home(keeper)
-    (folder := Folder(run)).create(FileName(1, 0, 1)).close()
 
     mount(then, boot, name)
     note_home(keeper)
     assert is_in_doubt(keeper) is not (is_same or "nfs" in then)
-    assert len(Folder(run).own_files(SampleSave(1, 0, 1, folder.place))) == is_same
     note_home(keeper, has_caught_up=True)
     note_home(keeper)
     assert not is_in_doubt(keeper)

@@ -60,6 +60,10 @@ def job(directory, number, nodes, members=0, **staging):
     return headrace.status(directory)
 
 
+def headrace_says(*arguments):
+    return subprocess.check_output([sys.executable, "-m", "headrace", *map(str, arguments)], text=True)
+
+
 def files_with_samples(directory: Path):
     return [path for path in directory.rglob("*") if path.is_file() and MARK in path.read_bytes()]
 
@@ -75,6 +79,10 @@ def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_datase
     assert status["held_out_steps"] == [[held_out[0], held_out[-1]]]
     assert headrace.SavedSamples(run, held_out=True).steps == ((held_out[0], held_out[-1]),)
     assert (status["forgotten"], status["carry_over_errors"]) == ({}, [])
+    assert status["copies"] == {"kept": 1, "independent": 1, "independent_at_most": 1}
+    assert "on 1 keeper, with 1 independent copy" in headrace_says("audit", run)
+    assert "would delete 2 file(s)" in headrace_says("prune", run) and len(files_with_samples(tmp_path)) == 3
+    headrace_says("prune", run, "--delete")
     (file,) = files_with_samples(tmp_path)
     assert file.parents[1] == elsewhere
     assert [stat.S_IMODE(path.stat().st_mode) for path in (file, file.parent)] == [0o600, 0o700]

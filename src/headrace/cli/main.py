@@ -442,6 +442,28 @@ app.command()(recovery.retrain)
 
 
 @app.command()
+def prune(
+    run_dirs: Annotated[list[Path], Argument(help="The run, and each copy or backup of it that you keep.")],
+    delete: Annotated[bool, Option("--delete", help="Delete them, and do not only list them.")] = False,
+) -> None:
+    """Find the saved samples under carry_over_dir that none of these directories needs any more."""
+    from headrace.client.prune import spare_files
+
+    try:
+        files = {path: path.stat().st_size for path in spare_files([Run.open(each) for each in run_dirs])}
+        for path in files:
+            print(path)
+            if delete:
+                path.unlink(missing_ok=True)
+    except OSError as error:
+        raise HeadraceError(f"Cannot prune {error.filename} ({error.strerror}): mend that first.") from None
+    amount = f"{len(files):,} file(s) of {sum(files.values()) / 1e6:,.1f} MB"
+    print(
+        f"Deleted {amount}." if delete else f"--delete would delete {amount}. Name every copy that you keep."
+    )
+
+
+@app.command()
 def audit(
     run_dir: RunDir,
     sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,

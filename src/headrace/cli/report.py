@@ -12,6 +12,7 @@ from rich.table import Column, Table
 import headrace
 from headrace.core.errors import HeadraceError
 from headrace.core.stored.eras import describe_forgotten, describe_steps
+from headrace.core.stored.redundancy import describe_copies
 from headrace.ledger.fates import ANY_RANK
 
 MOST_SHOWN = 20
@@ -20,7 +21,7 @@ BANDS = 6  # of ranks, and of steps, in the table of bias
 
 
 def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any] | None = None) -> bool:
-    """Print the audit, and return whether the promises held. `status` says what has been forgotten."""
+    """Print the audit, and return whether the promises held. `status` is as `read_past` gives it."""
     tell_caveats(ledger, console)
     totals = ledger.totals()
     grid = Table.grid(padding=(0, 2))
@@ -46,6 +47,8 @@ def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any]
             )
     console.print(f"{len(ranges) or 'No'} open range(s).")
     _tell_of_nodes(ledger, console)
+    if status and "copies" in status:
+        console.print(f"Copies, as last recorded: {describe_copies(status)}.")
     console.print(
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
         f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."

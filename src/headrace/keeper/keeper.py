@@ -25,8 +25,10 @@ from headrace.core.messages import (
     WantFile,
     WantTrace,
 )
+from headrace.core.messages.keepers import KeeperCopy, KeeperTrouble
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import CommitPointer, EarlierRun, Phase
+from headrace.core.stored.redundancy import DiskPlace
 from headrace.keeper.knocking import JoinForwarder, Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
@@ -59,6 +61,7 @@ log = logging.getLogger(__name__)
 # How long the keeper of a closed run stays for a reader's next file, or for a reader to come.
 NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
 MOST_FAREWELLS = 8  # see client/close_detector.py
+CHECKPOINTS_TOLD = 4  # the latest commit is among so many of the newest on a disk
 
 
 class Keeper(Receiver):
@@ -82,6 +85,8 @@ class Keeper(Receiver):
         by_hand: bool = False,
         worked_s: Callable[[], float] = lambda: 0.0,
         closed_here: tuple[EarlierRun, ...] = (),
+        place: DiskPlace | None = None,
+        store_votes: Callable[[], bool] = lambda: True,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -99,6 +104,8 @@ class Keeper(Receiver):
         self._history = HistoryRepair(host, disk, self._peers, self._blobs)
         self._room = RoomMaker(disk, self._peers)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
+        self._disk, self._place, self._store_votes = disk, place or DiskPlace(), store_votes
+        self._peers.own_copy = self._describe_copy
         self._election = Election(
             self._peers.machine,
             resume,
@@ -207,6 +214,18 @@ class Keeper(Receiver):
         self._step(KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
+
+    def _describe_copy(self) -> KeeperCopy:
+        trouble: KeeperTrouble = ""
+        if self._blobs.disk_hangs:
+            trouble = "disk_hung"
+        elif self._disk.is_failing() or self._room.is_full:
+            trouble = "disk_full"
+        elif not self._store_votes():
+            trouble = "etcd_down"
+        newest = sorted(self._disk.checkpoints(), key=lambda file: file.number)[-CHECKPOINTS_TOLD:]
+        digests = tuple(file.digest for file in newest if not self._repair.found_bad(file))
+        return KeeperCopy(self._place, digests, trouble)
 
     def _is_whole(self) -> bool:
         """Only a closed run's copy can be. It is checked afresh, since nobody will check it again."""

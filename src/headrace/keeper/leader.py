@@ -31,7 +31,8 @@ from headrace.core.settings.config import Config
 from headrace.core.settings.ensemble import members_in_answer
 from headrace.core.settings.retraining import awaits_retrain
 from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
-from headrace.core.stored.records import Phase, Version
+from headrace.core.stored.records import Commit, Phase, Version
+from headrace.core.stored.redundancy import count_copies
 from headrace.core.transfer.files import transfer_time_s
 from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
@@ -50,11 +51,13 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileSegment,
     KeepCheckpoint,
+    NoteCopies,
     NoteRoom,
     RecordDigest,
     TermEnded,
 )
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
+from headrace.protocol.log.keeper_health import KeeperHealth
 from headrace.protocol.log.swap import Contents
 from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
 from headrace.protocol.recovery.checkpoint_schedule import CheckpointSchedule
@@ -109,6 +112,7 @@ from headrace.protocol.run.shutdown import (
     Announcing,
     CheckHold,
     HoldReleased,
+    LeaversHeard,
     ProgressChecked,
     Reopen,
     Shutdown,
@@ -204,6 +208,7 @@ class Leader:
         )
         now = self._now()
         self.commit_log = commit_log = writer.commit_log
+        commit_log.commit_at_start = peers.machine.commit_at_start
         self._membership = membership = Membership(commit_log, config, now.awake)
         self._rounds = rounds = Coordinator(commit_log, membership, config, host.random, now.awake)
         self._checkpoints = CheckpointSchedule(
@@ -236,6 +241,7 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
+        self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
@@ -400,6 +406,7 @@ class Leader:
         self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
         self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
+        self.writer.step(NoteCopies(self._keepers.copies(self._survey_keepers(), self._peers.clock())))
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
             outlook = Outlook(
                 statuses=self._membership.answering(now.awake),
@@ -413,10 +420,20 @@ class Leader:
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
+            self._step_shutdown(LeaversHeard(outlook.statuses))  # first, as their answers wait for its record
             self._leavers.survey(outlook.statuses, self._checkpoints.commits.is_missing, now.monotonic)
         saved = self._checkpoints.commits.saved and self._has_checked_last_commit()
         feeders = None if awaits_retrain(self._checkpoints.restores.ruin) else admission.undrained
         self._step_shutdown(ProgressChecked(admission.open_ranks, feeders, saved, self._serving_clock()))
+
+    def _survey_keepers(self) -> Commit | None:
+        """Returns the latest commit that anybody can see."""
+        assert self.commit_log.published is not None
+        pointer = self.commit_log.published.pointer
+        self._keepers.survey(
+            self._peers.heartbeats(), pointer.commit, pointer.segment.number if pointer.segment else 0
+        )
+        return pointer.commit
 
     def _has_checked_last_commit(self) -> bool:
         """One more look before the close, while trainers can still save a lost checkpoint again."""
@@ -567,7 +584,10 @@ class Leader:
         )
         error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
         status |= members_in_answer(self._config.simulation, self.commit_log.log_state.attendance.ranks)
+        commit, now = self._survey_keepers(), self._peers.clock()
         status |= {
+            "keepers": self._keepers.describe(commit, now),
+            "copies": count_copies(self._keepers.copies(commit, now), status["committed"]),
             "etcd_leader": self._store.leader,
             "error": error or None,
             "long_gaps": self._gaps.describe(),

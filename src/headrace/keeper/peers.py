@@ -6,6 +6,7 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.messages import Heartbeat, Message
+from headrace.core.messages.keepers import KeeperCopy
 from headrace.core.stored.records import CommitPointer, EarlierRun
 from headrace.protocol.log.peers import (
     HEARTBEAT_S,
@@ -51,6 +52,7 @@ class PeerLinks(Receiver):
         self._links: dict[int, Link] = {}  # on which we send
         self._heard_on: dict[int, Link] = {}
         self._on_copied: Callable[[], None] | None = None
+        self.own_copy: Callable[[], KeeperCopy] = KeeperCopy  # the keeper sets it, once it has all its parts
         self._tick()
 
     @property
@@ -74,6 +76,12 @@ class PeerLinks(Receiver):
 
     def fresh(self) -> dict[int, str]:
         return {peer: self.others[peer] for peer in self.machine.fresh(self.clock())}
+
+    def heartbeats(self) -> dict[int, tuple[Heartbeat, float]]:
+        """Each keeper's latest and when it came, with one of our own."""
+        return self.machine.heard | {
+            self.index: (self.machine.heartbeat(0.0, 0.0, self.own_copy()), self.clock())
+        }
 
     def when_noted(self, pointer: CommitPointer, action: Callable[[], None]) -> None:
         """Calls back once enough keepers' disks lead to this segment, unless a later call comes first."""
@@ -111,7 +119,7 @@ class PeerLinks(Receiver):
 
     def _send_heartbeats(self) -> None:
         self._sent_at = self._host.now()
-        heartbeat = self.machine.heartbeat(self._sent_at, self._worked_s())
+        heartbeat = self.machine.heartbeat(self._sent_at, self._worked_s(), self.own_copy())
         for link in self._links.values():
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(heartbeat)

@@ -43,6 +43,10 @@ class RoomMaker:
         self._has_next = False
         self._ruined: tuple[int, ...] = ()
 
+    @property
+    def is_full(self) -> bool:
+        return self._is_stuck or self._refused is not None
+
     def tick(self, ruined: Iterable[FileRef] = ()) -> None:
         """The leader is also told of the earlier checkpoints that are `ruined` on every keeper."""
         peers, now = self._peers, self._peers.clock()
@@ -92,8 +96,8 @@ class RoomMaker:
 
     def _tell(self) -> None:
         versions = tuple(each.version for each in self._given_up)
-        is_full = self._is_stuck or self._refused is not None
-        self._peers.step(RoomMeasured(DiskRoom(self._space, is_full, versions, self._ruined, self._has_next)))
+        room = DiskRoom(self._space, self.is_full, versions, self._ruined, self._has_next)
+        self._peers.step(RoomMeasured(room))
 
     def _last_resorts(self) -> set[str]:
         """Whoever had a committed checkpoint still has one, and the one that its own commit pointer names."""

@@ -38,6 +38,7 @@ from headrace.storage.identity import (
     unused_mark,
 )
 from headrace.storage.sample_files import Folder
+from headrace.storage.volumes import place_of
 from headrace.transport.host import RealHost
 from headrace.transport.keepers import Replies
 from headrace.transport.logs import start_logging
@@ -127,6 +128,8 @@ def _serve(
         by_hand=hold is None,  # a launcher always names one
         worked_s=time.process_time,
         closed_here=closed_here(run),
+        place=place_of(own.home),
+        store_votes=lambda: member.votes,
     )
     world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))

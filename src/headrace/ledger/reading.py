@@ -27,6 +27,7 @@ from headrace.core.stored.records import (
     Segment,
     held_out_figures,
 )
+from headrace.core.stored.redundancy import count_copies
 from headrace.ledger.history import Survivors
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states
@@ -67,7 +68,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         status = _status_of_ledger(ledger) | _past(entries).figures()
         status["members"] = describe_members(run, rank_states(ledger.summary))
         return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, ledger)
-    if log_state := _recall_log_state(entries):
+    if (log_state := _recall_log_state(entries)) and not _hides_its_training(pointer, log_state):
         for account in log_state.accounts.values() if crashed else ():
             account.lost |= account.live
         status = _status_of_log_state(log_state, metrics_history)
@@ -77,9 +78,21 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
     return _read(run, source, exact=True)
 
 
+def _hides_its_training(pointer: CommitPointer, log_state: LogState) -> bool:
+    """Running totals leave out saved samples that were used again, and an older commit does not tell."""
+    is_untold = pointer.commit is not None and pointer.commit.has_updates is None
+    return is_untold and bool(log_state.counts.get("carried")) and not log_state.counts.get("used")
+
+
 def read_past(source: Source) -> dict[str, Any]:
-    """The keys of `status` that say what has been forgotten."""
-    return _past([entry for _, segment in _last_segments(source) for entry in segment.entries]).figures()
+    """The keys of `status` that say what has been forgotten, and which copies the latest commit had."""
+    entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
+    return _past(entries).figures() | _copies(source.pointer or CommitPointer())
+
+
+def _copies(pointer: CommitPointer) -> dict[str, Any]:
+    committed = pointer.commit.file.number if pointer.commit else -1
+    return {"committed": committed, "copies": count_copies(pointer.copies, committed)}
 
 
 def read_saves(source: Source) -> list[SampleSave]:
@@ -144,7 +157,7 @@ def _status_of_pointer(run: Run, pointer: CommitPointer) -> dict[str, Any]:
         "phase": pointer.phase.value,
         "close": pointer.close,
         "version": pointer.decision.version if pointer.decision else -1,
-        "committed": pointer.commit.file.number if pointer.commit else -1,
+        **_copies(pointer),
         "checkpoints": describe_checkpoints(pointer, run.config.training.best_by),
         "loss": pointer.decision.loss if pointer.decision and pointer.decision.restores is None else None,
     }

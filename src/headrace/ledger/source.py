@@ -39,7 +39,7 @@ from headrace.core.stored.records import (
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
-from headrace.storage.copies import is_in_doubt, outdated_copies
+from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back
 from headrace.storage.identity import (
     check_directories,
     check_formats,
@@ -117,15 +117,18 @@ def refuse_successor(run: Run) -> None:
 
 
 def _is_a_successor(own: list[CommitPointer], replies: Replies) -> bool:
-    """A new run may have this one's id, secret and addresses, so as to keep its ranks.
-
-    It has another founding. An earlier release recorded none, and its run gets 1 when it is resumed.
-    """
+    """A new run may have this one's id, secret and addresses, so as to keep its ranks."""
     if replies.answer is None:
         return False
-    live, foundings = replies.answer.pointer, {each.founding or 1 for each in own if each.segment}
-    is_another = bool(foundings) and (live.founding or 1) not in foundings
+    live, begun = replies.answer.pointer, [each for each in own if each.segment]
+    is_another = bool(begun) and not any(_are_of_one_run(each, live) for each in begun)
     return is_another or any(live.closes < each.closes for each in own)
+
+
+def _are_of_one_run(own: CommitPointer, live: CommitPointer) -> bool:
+    if migrations.COMMON_FOUNDING in (own.founding, live.founding):  # only a common past shows it then
+        return own.segment == live.segment or not set(own.terms).isdisjoint(live.terms)
+    return own.identity == live.identity
 
 
 def _heads_on_disk(run: Run) -> list[CommitPointer]:
@@ -185,6 +188,8 @@ class Source:
         }
         self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
         outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()
+        went_back = rolled_back(run) & on_disk.keys() if on_disk else set()
+        outdated |= went_back
         # A copy that its keeper could not confirm is as good as it gets only if no directory is missing.
         is_short = len(on_disk) < len(everyone)
         doubted = {index for index in on_disk if is_short and is_in_doubt(run.keeper_directory(index))}
@@ -198,7 +203,7 @@ class Source:
         self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated | doubted))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
-        self.may_be_behind |= self._is_unused
+        self.may_be_behind |= self._is_unused or 0 < len(on_disk) == len(went_back)
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
         self._chosen_close: int | None = None

@@ -328,7 +328,6 @@ class Stager(Receiver):
                 checked=foremost.checked if foremost else 0,
                 computed_from=foremost.computed_from if foremost else 0,
                 disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
-                left_with=trainers.left_with,
                 is_swamped=is_swamped(active, view.facts, view.clock()),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),

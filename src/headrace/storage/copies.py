@@ -14,6 +14,7 @@ from pathlib import Path
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer
 from headrace.storage.disk import POINTER_FILE, replace_durably
+from headrace.storage.etcd.custody import Custody
 from headrace.storage.volumes import is_on_another_disk, volume_of
 
 HOME_FILE = "home"  # the directory's inode, which a copy does not keep, this file's own time, and its volume
@@ -41,6 +42,12 @@ def is_in_doubt(directory: Path) -> bool:
     with contextlib.suppress(OSError):
         return _noted_home(directory) == IN_DOUBT
     return True
+
+
+def rolled_back(run: Run) -> set[int]:
+    """The keepers whose volume went back to a snapshot, as this machine's temporary files show."""
+    everyone = range(len(run.config.run.keepers))
+    return {n for n in everyone if Custody(run.keeper_directory(n) / "etcd", n).was_rolled_back()}
 
 
 def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:

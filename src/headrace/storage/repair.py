@@ -50,6 +50,10 @@ class CheckpointRepair:
         commit = self._peers.pointer.commit
         return self._held == (commit and commit.file)
 
+    def found_bad(self, file: FileRef) -> bool:
+        """Whether the last look was for this checkpoint, and left no good copy of it here."""
+        return self._looked[0] == file and self._held is None
+
     def has_looked(self, since: float) -> bool:
         """Whether the latest checkpoint has been looked for since then. If not, that is begun now."""
         commit, (file, began) = self._peers.pointer.commit, self._looked

@@ -6,8 +6,8 @@ are in random order, so what comes before a cut or a damaged frame is still a fa
 that its writer could not finish is read too.
 
 A copy of a run has the original's record, which names the original's files. It may read those, but a run
-deletes only what lies in its own directory, or what it wrote itself. No path tells a copy from the original,
-since either may be renamed, so the writer is known by the inode of its directory, and its file system.
+deletes only what lies in its own directory, since nothing tells it from the clone of its machine. The rest is
+for `headrace prune` (client/prune.py).
 """
 
 import io
@@ -30,7 +30,6 @@ from headrace.core.settings.privacy import make_private
 from headrace.core.settings.run import Run
 from headrace.core.stored.eras import Era, SampleSave, SavePlace
 from headrace.storage.space import PatientFile
-from headrace.storage.volumes import is_on_volume, volume_of
 
 PREFIX = struct.Struct("<IQ")
 MOST_FRAME_BYTES = 64 << 20
@@ -84,13 +83,6 @@ class Piece(NamedTuple):
     parts: list[Bytes]
 
 
-def _identity(directory: Path) -> str:
-    """A volume's snapshot has the same inodes, and its clone the same id too, but is mounted elsewhere."""
-    path = directory.resolve()
-    mount = next(each for each in (path, *path.parents) if each.is_mount())
-    return f"{path.stat().st_ino}/{os.statvfs(path).f_fsid}/{os.fsencode(mount).hex()}"
-
-
 class Folder:
     """Where a run's files lie, as this machine sees it. Any call may block, or raise OSError."""
 
@@ -99,11 +91,7 @@ class Folder:
         self._home, self._patience_s = run.directory, WAITING_SHARE * run.config.staging.carry_over_s
         self.path = self._home / (Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else USUAL_FOLDER)
         is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
-        self.place = SavePlace(
-            os.fsencode(self.path.relative_to(self._home) if is_inside else self.path),
-            int.from_bytes(run.key(f"saved samples/{_identity(self._home)}")[:7]),
-            volume_of(self._home),
-        )
+        self.place = SavePlace(os.fsencode(self.path.relative_to(self._home) if is_inside else self.path))
 
     def folders(self, save: SampleSave) -> list[Path]:
         """Where its files may be: the user may have moved them, or changed the setting."""
@@ -130,9 +118,7 @@ class Folder:
 
     def own_files(self, save: SampleSave) -> list[tuple[FileName, Path]]:
         """Those that no other run can be in need of."""
-        home, place = self._home.resolve(), save.place
-        is_ours = place and place.owner == self.place.owner and is_on_volume(home, place.volume)
-        folders = [each for each in self.folders(save) if is_ours or each.resolve().is_relative_to(home)]
+        folders = [each for each in self.folders(save) if each.resolve().is_relative_to(self._home.resolve())]
         return [(name, each / str(name)) for each in folders for name in names_in(each) if name.is_of(save)]
 
     def open(self, path: Path) -> IO[bytes]:

@@ -13,6 +13,7 @@ from headrace.core.settings.run import Run
 from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
 from headrace.core.stored.eras import describe_forgotten
 from headrace.core.stored.records import Reason
+from headrace.core.stored.redundancy import describe_copies
 from headrace.protocol.run.drain import LAST_SAMPLES
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging
@@ -27,6 +28,13 @@ RECENT_S = 60.0  # how long a lost process is still mentioned
 STALLED_S = 5.0
 SETTLING_S = 5.0  # how long a new leader may take to hear from the feeders
 HANDOVER_S = 15.0  # how long an election may take before it counts as a failure
+KEEPER_TROUBLES = {  # by a keeper's state: what it means, and what to do
+    "silent": ("is dead, frozen or cut off", "start it again, or mend its links"),
+    "disk_hung": ("has a disk that does not answer", "mend that disk"),
+    "disk_full": ("has a disk that takes no more", "make room there, or see its log"),
+    "etcd_down": ("has no working etcd", "see its log"),
+    "behind": ("does not keep up with the commits or the ledger", "check its disk and its links"),
+}
 
 
 def judge(run: Situation) -> Verdict:
@@ -164,7 +172,7 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
         yield Finding("trainer_failed", "A trainer failed", exits.training, "see its log")
     if exits.gave_up:
         yield Finding("launch_failed", "The launch failed", exits.gave_up, "see the logs")
-    never = not run.has_used_samples
+    never = not run.is_trained
     if never and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     in_vain = run.since_opened.offered and not run.since_opened.updated
@@ -177,7 +185,7 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
     if run.attendance and run.attendance.is_training_on_cut:
-        evidence = "no reservoir had a sample left to replay, or no trainer made a version of them"
+        evidence = "its trainers failed or were out of reach, or no reservoir had a sample left to replay"
         advice = "see the trainers' logs, and resume it, with more samples if none were saved"
         yield Finding("training_on_cut", "Training on was cut short", evidence, advice)
 
@@ -300,6 +308,12 @@ def _slowness(stager: dict[str, Any]) -> str:
 def _incidents(run: Situation) -> Iterator[Finding]:
     current, status = run.current, run.status
     since = 0.0 if run.finished else current.time - RECENT_S
+    for keeper in () if run.finished else status.get("keepers", ()):
+        if keeper["state"] != "ok":
+            trouble, advice = KEEPER_TROUBLES[keeper["state"]]
+            name = f"keeper {keeper['index']}"
+            evidence = f"it {trouble}, and {describe_copies(status)}"
+            yield Finding("keepers", f"{name} {keeper['state'].replace('_', ' ')}", evidence, advice)
     if not run.finished and (late := run.in_state("late")):
         evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
         advice = "rounds wait only if most are, so look at the node only if it lasts"

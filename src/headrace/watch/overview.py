@@ -20,6 +20,7 @@ from headrace.core.messages import Ask
 from headrace.core.monitoring.metrics import Coverage, MetricsHistory
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer, FileRef, Phase
+from headrace.core.stored.redundancy import describe_copies
 from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, ask_own, pointers_on_disk
@@ -188,6 +189,7 @@ def compose(
     grid = panels.grid(current, finished=closed)
     attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
     situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits, attendance)
+    situation.commit = pointer.commit if pointer else None
     situation.diverging = diverging.figures(metrics_history, pointer, run.directory)
     rates = panels.rates(current.lately)
     if closed or not live:
@@ -198,6 +200,7 @@ def compose(
         "age_s": 0.0,
         "stale": not live and not closed,
         "verdict": judge(situation),
+        "copies_in_words": describe_copies({"committed": -1} | status),
         "succeeded": succeeded(situation),
         "diverging": situation.diverging,
         "blocks": panels.blocks(metrics_history.blocks),

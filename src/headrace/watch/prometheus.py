@@ -7,6 +7,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from headrace.core.stored.records import Reason
+from headrace.watch.diagnosis import KEEPER_TROUBLES
 from headrace.watch.overview import Overview
 
 LEVELS = ("ok", "waiting", "warning", "critical")
@@ -61,6 +62,11 @@ def _figures(seen: Overview) -> Iterator[Metric]:
         yield _gauge("keep_ratio", "The share of samples that ranks are asked to keep.", seen["keep_rate"])
     yield _gauge("version", "The latest version.", seen["version"])
     yield _gauge("committed_version", "The latest checkpoint's version.", seen["committed"])
+    meaning = "The latest commit's copies: all, those shown to be independent, and those that may be."
+    yield _gauges("commit_copies", meaning, "count", seen.get("copies") or {})
+    if keepers := [each["state"] for each in seen.get("keepers", ())]:
+        by_state = {state: keepers.count(state) for state in ("ok", *KEEPER_TROUBLES)}
+        yield _gauges("keepers", "Keepers, by state.", "state", by_state)
     losses = {"training": seen["loss"], "held_out": seen.get("held_out_loss")}
     yield _gauges("loss", "The latest loss.", "set", {k: v for k, v in losses.items() if v is not None})
     yield _gauges(

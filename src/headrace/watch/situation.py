@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from headrace.client.exits import Exits
 from headrace.core.monitoring.metrics import ACTIVITIES, CurrentState, SinceOpened
 from headrace.core.settings.config import Config
-from headrace.core.stored.records import Reason
+from headrace.core.stored.records import Commit, Reason
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.panels import Cell
 
@@ -30,6 +30,7 @@ class Situation:
     since_opened: SinceOpened
     exits: Exits | None  # if the run has closed under a launcher
     attendance: FinalAttendance | None = None  # if it has closed
+    commit: Commit | None = None  # the latest
     diverging: dict[str, Any] | None = None  # see diverging.py
 
     @property
@@ -42,13 +43,10 @@ class Situation:
         return self.finished and (self.exits is None or self.exits.final)
 
     @property
-    def has_used_samples(self) -> bool:
-        """The running totals leave out saved samples that were used again. The last checkpoint tells then."""
-        samples = self.status["samples"]
-        if samples["used"] or samples["dropped"].get(Reason.ROLLED_BACK, 0) is not None:
-            return bool(samples["used"])
-        last = max(self.status["checkpoints"], key=lambda each: each["version"], default=None)
-        return last is not None and not last["untrained"]
+    def is_trained(self) -> bool:
+        """Whether the last checkpoint's history has an update. An older run tells only by its counts."""
+        has_updates = self.commit.has_updates if self.commit else None
+        return bool(self.status["samples"]["used"]) if has_updates is None else has_updates
 
     @cached_property
     def trainers(self) -> list[Cell]:

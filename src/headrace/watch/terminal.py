@@ -48,6 +48,7 @@ def render(seen: Overview, width: int) -> RenderableType:
         **({"Runs": _runs(seen["runs"])} if seen.get("runs") else {}),
         "Trainers": _trainers(seen, room),
         seen["map"]["shows"].capitalize(): _map(seen["map"], room),
+        "Copies": [Text(seen["copies_in_words"])],
         "Buffers": _buffers(seen),
         "Sockets": _sockets(seen),
     }.items():

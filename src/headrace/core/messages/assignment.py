@@ -84,6 +84,7 @@ class RunWeights(Struct, frozen=True, array_like=True):
     is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
     retraining: Retraining = Retraining()  # as in the latest commit
     called_off: tuple[int, ...] = ()  # the ids of the latest retrains whose commands were interrupted
+    has_restarted: bool = False  # the leader and every stager have, since they last saw a trainer with those
 
     @property
     def replacement(self) -> int:

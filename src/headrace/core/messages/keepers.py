@@ -1,6 +1,6 @@
 """Keepers among themselves, and their clients."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
@@ -9,6 +9,7 @@ from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
 from headrace.core.stored.records import CommitPointer, FileRef, TrainOn
+from headrace.core.stored.redundancy import DiskPlace
 from headrace.core.transfer.chunks import MOST_SHARES
 
 
@@ -43,6 +44,17 @@ class DiskRoom(Struct, array_like=True, frozen=True):
     has_next: bool = False  # a checkpoint that is yet to be committed
 
 
+KeeperTrouble = Literal["", "disk_hung", "disk_full", "etcd_down"]
+
+
+class KeeperCopy(Struct, array_like=True, frozen=True):
+    """How a keeper's copy of the run stands: see protocol/log/keeper_health.py."""
+
+    place: DiskPlace = DiskPlace()
+    checkpoints: tuple[int, ...] = ()  # the digests of the latest few on its disk
+    trouble: KeeperTrouble = ""
+
+
 class Heartbeat(Message):
     keeper: int
     leads: bool
@@ -59,6 +71,7 @@ class Heartbeat(Message):
     worked_s: float = 0.0  # its processor time so far: tells a keeper that is busy from one that is throttled
     testimony: Testimony | None = None  # what it has heard from witnesses, if `pointer` lacks any of that
     room: DiskRoom = DiskRoom()
+    copy: KeeperCopy = KeeperCopy()
 
 
 class Knock(Message):

@@ -32,6 +32,7 @@ class Leaver(Struct, frozen=True, array_like=True):
     trainer: int
     version: int
     state: int
+    has_failed: bool = False
 
 
 class NodeStatus(Struct, array_like=True, gc=False):
@@ -50,7 +51,6 @@ class NodeStatus(Struct, array_like=True, gc=False):
     checked: Natural = 0  # the latest version at which a replica was seen to have the digest on record
     disputes: Natural = 0  # a version for which a replica has twice got another than that
     computed_from: Natural = 0  # the replica of `checked` has itself computed every step after this version
-    left_with: int = -1  # the latest version with which a trainer has left of its own accord
     is_swamped: bool = False  # see protocol/replica/waits.py
 
 

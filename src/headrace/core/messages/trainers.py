@@ -277,6 +277,7 @@ class Leave(Message):
 
     version: int
     state: int  # 0 while it has yet to apply that update
+    has_failed: bool = False  # an error makes it leave, and not its script's choice
 
 
 class LeaveAnswer(Message):

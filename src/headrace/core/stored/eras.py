@@ -39,11 +39,9 @@ class Era(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SavePlace(Struct, frozen=True, array_like=True, gc=False):
-    """Where a close's files were written, and whose they are: see storage/sample_files.py."""
+    """Where a close's files were written: see storage/sample_files.py."""
 
     folder: bytes  # from the run's directory, if it is in that
-    owner: Natural  # follows from the run's secret and id, and its directory's inode
-    volume: bytes = b""  # of that directory: see storage/volumes.py
 
 
 class SampleSave(Struct, frozen=True, array_like=True):

@@ -23,6 +23,7 @@ from headrace.core.stored import migrations
 from headrace.core.stored.checksums import seal_json, unseal_json
 from headrace.core.stored.eras import Kept, Meaning, Recollection, Steps, united
 from headrace.core.stored.migrations import FORMAT
+from headrace.core.stored.redundancy import CommitCopies
 
 RECENT_SCORES = 10  # that `status` averages, since each is of only one batch a trainer
 
@@ -504,6 +505,7 @@ class Commit(Record):
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
     first_weights: FirstWeights | None = None  # those that it was trained from. Older runs do not say.
     retraining: Retraining = Retraining()
+    has_updates: bool | None = None  # its history has an update of this run's. Older runs do not say.
 
 
 class Scored(Record):
@@ -650,15 +652,23 @@ class CommitPointer(Struct, frozen=True):
     last_start: int = 0  # the highest HEADRACE_START since the run was last opened
     history: tuple[KeptCheckpoint, ...] = ()  # oldest first. The last is `commit`.
     closes: int = 0  # how often the run has closed, so the number of its latest close
-    # Tells apart runs that were begun from one run.toml: the first segment's digest, or 1 in an older run.
-    founding: int = 0
+    founding: int = 0  # see `identity`. It is 0 until a release that knows of it files a segment.
     earlier: tuple[EarlierRun, ...] = ()  # oldest first
     terms: tuple[TermStart, ...] = ()  # the latest few, oldest first
+    copies: CommitCopies | None = None  # as the leader knew them when it filed the last segment
     format: int = FORMAT
 
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""
         return self.run == run_id or not (self.run and run_id)
+
+    @property
+    def identity(self) -> int:
+        """Tells apart runs that were begun from one run.toml. It is the digest of the first segment.
+
+        In a run from before foundings it is that of the last segment from then, or 1: see migrations.py.
+        """
+        return self.founding or (self.segment.digest if self.segment else 0)
 
     @property
     def lineage(self) -> int:

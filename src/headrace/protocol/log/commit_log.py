@@ -68,8 +68,11 @@ from headrace.protocol.log.commit_log_events import (
     LogEffect,
     LogEvent,
     NameArchive,
+    NoteCopies,
+    NoteLeaving,
     NoteLostNode,
     NoteRoom,
+    NoteTrainingOn,
     Published,
     RecordDigest,
     Resign,
@@ -146,16 +149,19 @@ class CommitLog:
         self.history.note_losses(self.log_state.losses)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
+        self.commit_at_start: Commit | None = None  # as in Peers
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
         self.filed_bytes = 0  # of this term's segments
         self.states: OrderedDict[int, int] = OrderedDict()  # the digests of the versions before, if seen here
         self._fresh: deque[int] = deque(maxlen=MAX_STATES)  # the fresh samples of each of the latest versions
         self._news: list[Entry] = []
+        self._copies = self.pointer.copies
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
         # The segments that take the latest layout, terms of a stop and history, even with no entries.
         self._layout_in = self._stop_in = self._history_in = 0
+        self._leaving_in = 0  # likewise, the latest `NoteLeaving`
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -201,8 +207,16 @@ class CommitLog:
     @property
     def is_stop_pending(self) -> bool:
         """The latest terms of a stop would not yet outlive this leader."""
+        return self._is_unpublished(self._stop_in)
+
+    @property
+    def is_leaving_pending(self) -> bool:
+        """Nor would a trainer's choice to leave."""
+        return self._is_unpublished(self._leaving_in)
+
+    def _is_unpublished(self, number: int) -> bool:
         segment = self.published.pointer.segment if self.published else None
-        return self._stop_in > (segment.number if segment else 0)
+        return number > (segment.number if segment else 0)
 
     def digest_on_record(self, version: int) -> int:
         """0 if there is none yet, or it is from long before this term."""
@@ -235,6 +249,8 @@ class CommitLog:
                 is_news, notices = self.history.note_rooms(rooms, now), self.history.take_notices()
                 self._history_in = log_state.segments + 1 if is_news else self._history_in
                 return [*notices, *(self._file_segment(wall) if is_news else [])]
+            case NoteCopies(copies):
+                self._copies = copies
             case KeepCheckpoint(version):
                 self.history.hold_for_retrain(version, now)
             case KeepForScorer(scorer, versions):
@@ -244,6 +260,8 @@ class CommitLog:
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
                 self._stop_in = log_state.segments + 1
+                if train_on and train_on != log_state.stop_train_on:  # no earlier leaving answers this
+                    log_state.left_with = -1
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
                 log_state.stop_drains = drains
@@ -253,6 +271,11 @@ class CommitLog:
                 return self._file_segment(wall)
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
+            case NoteTrainingOn(seconds):
+                log_state.training_on_s += seconds
+            case NoteLeaving(version):
+                log_state.left_with, self._leaving_in = version, log_state.segments + 1
+                return self._file_segment(wall)
             case CutTrainingOn():
                 log_state.is_training_on_cut = True
             case Decide():
@@ -328,7 +351,7 @@ class CommitLog:
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        changed_in = max(self._layout_in, self._stop_in, self._history_in)
+        changed_in = max(self._layout_in, self._stop_in, self._history_in, self._leaving_in)
         is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:
@@ -428,7 +451,9 @@ class CommitLog:
                 case _Filing():
                     if not self._has_filed:
                         pointer, self._has_filed = _with_term_start(pointer, change.file), True
-                    pointer = replace(_with_segment(pointer, change), earlier=self._earlier)
+                    pointer = replace(
+                        _with_segment(pointer, change), earlier=self._earlier, copies=self._copies
+                    )
                     puts |= change.log_state
                     deletes += change.archived
         for key in deletes:
@@ -508,5 +533,5 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
         attendance=filing.attendance,
         last_start=filing.last_start,
         history=filing.history,
-        founding=pointer.founding or (1 if pointer.segment else filing.file.digest),
+        founding=pointer.identity or filing.file.digest,
     )

@@ -13,6 +13,7 @@ from headrace.core.stored.records import (
     TrainOn,
     Version,
 )
+from headrace.core.stored.redundancy import CommitCopies
 from headrace.protocol.effects import FileReceipts, Notice, Then
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
@@ -90,8 +91,29 @@ class BeginTrainingOn:
 
 
 @dataclass(slots=True)
+class NoteTrainingOn:
+    """So many more seconds of it have led to an update."""
+
+    seconds: float
+
+
+@dataclass(slots=True)
+class NoteLeaving:
+    """A trainer has chosen to leave with this version, which ends any training on that would follow it."""
+
+    version: int
+
+
+@dataclass(slots=True)
 class CutTrainingOn:
-    """It ends early, because a restore has left nothing to replay. The run has then failed."""
+    """The run closes without all that was asked for, and has therefore failed."""
+
+
+@dataclass(slots=True)
+class NoteCopies:
+    """For the next commit pointer, so that readers of a run that is down know them too."""
+
+    copies: CommitCopies | None
 
 
 @dataclass(slots=True)
@@ -112,11 +134,14 @@ Write = (
     | SetLayout
     | NoteLostNode
     | NoteRoom
+    | NoteCopies
     | KeepCheckpoint
     | KeepForScorer
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
+    | NoteTrainingOn
+    | NoteLeaving
     | CutTrainingOn
     | CallOff
     | FileReceipts

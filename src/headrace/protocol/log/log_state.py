@@ -188,7 +188,7 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
-    is_training_on_cut: bool = False  # it ended as no reservoir had a sample left, or no trainer went on
+    is_training_on_cut: bool = False  # the run closes without all that was asked for: see shutdown.py
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
@@ -202,6 +202,9 @@ class LogState(Struct):
     reports: list[int] = field(default_factory=list)  # the ids of the followers' latest
     called_off: tuple[int, ...] = ()  # as in RunWeights
     resumed_at: float | None = None  # the time of day of the last of the `resumes`
+    training_on_updates: int = 0  # since `training_on_from`, undone ones too
+    training_on_s: float = 0.0  # in which those were made
+    left_with: int = -1  # the latest version with which a trainer chose to leave, while training on was owed
 
     @property
     def closed(self) -> bool:
@@ -285,6 +288,11 @@ class LogState(Struct):
     def is_resumed_in_vain(self, committed: int) -> bool:
         """Whether samples came after the last crash, and no gradient. Sure only once all have signed off."""
         return any(outage.offered and committed <= outage.version for outage in self.outages[-1:])
+
+    def surviving_training_on(self, version: int) -> tuple[int, float]:
+        """Its updates and its seconds, as of this version. Undone updates take their share of the time."""
+        updates = version - self.training_on_from[1] if self.training_on_from else 0
+        return updates, self.training_on_s * min(1.0, updates / max(1, self.training_on_updates))
 
     def count_ranks(self) -> RankCounts:
         opened, finished = BitMap.deserialize(self.opened_ranks), BitMap.deserialize(self.finished_ranks)
@@ -411,6 +419,7 @@ class LogState(Struct):
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
                     self.is_training_on_cut, self.trained_on = False, []
+                    self.training_on_updates, self.training_on_s, self.left_with = 0, 0.0, -1
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -500,6 +509,7 @@ class LogState(Struct):
             if self.metrics_at > version.decision.follows:
                 self.metrics = {}
             return
+        self.training_on_updates += self.training_on_from is not None
         self.losses = [*self.losses[1 - MAX_LOSSES :], (number, version.decision.loss)]
         keep_latest(self.metrics, version.decision.metrics)
         self.metrics_at = number if version.decision.metrics else self.metrics_at

@@ -15,8 +15,9 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from headrace.core.messages import DiskRoom, Heartbeat, LeaderReach
+from headrace.core.messages.keepers import KeeperCopy
 from headrace.core.messages.testimony import Testimony, Witnesses, latest_runs
-from headrace.core.stored.records import CommitPointer, EarlierRun
+from headrace.core.stored.records import Commit, CommitPointer, EarlierRun
 from headrace.protocol.log.slow_keepers import Stumbles
 
 HEARTBEAT_S = 0.05
@@ -160,6 +161,7 @@ class Peers:
         self.noted = noted  # the commit pointer on our disk
         self.pointer = noted  # the newest that we know to have been in etcd
         self.confirmed = False
+        self.commit_at_start: Commit | None = None  # the run's latest, as this process first learnt for sure
         self.has_caught_up = False  # a confirmed commit pointer is on our disk
         self._witnesses = Witnesses()  # what they have told any keeper, and `pointer` then lacked
         self._closed_here = closed_here  # as this machine remembers
@@ -208,6 +210,10 @@ class Peers:
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
         return [keeper for keeper, (_, at) in self._heard.items() if at > now - FRESH_S]
+
+    @property
+    def heard(self) -> dict[int, tuple[Heartbeat, float]]:
+        return dict(self._heard)
 
     def rooms(self, now: float) -> dict[int, DiskRoom]:
         """Ours, and those of the keepers that have been heard from lately."""
@@ -262,7 +268,7 @@ class Peers:
         """Grows for as long as any other keeper gets on with its copy."""
         return sum(self._progress.values())
 
-    def heartbeat(self, sent_at: float, worked_s: float = 0.0) -> Heartbeat:
+    def heartbeat(self, sent_at: float, worked_s: float = 0.0, copy: KeeperCopy | None = None) -> Heartbeat:
         own, noted = self._own, _last_segment(self.noted)
         return Heartbeat(
             self.index,
@@ -280,6 +286,7 @@ class Peers:
             worked_s,
             self.testimony if self.objection else None,
             self._room,
+            copy or KeeperCopy(),
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
@@ -352,6 +359,8 @@ class Peers:
 
     def _learn(self, pointer: CommitPointer, confirmed: bool) -> list[PeersEffect]:
         first, self.confirmed = confirmed and not self.confirmed, self.confirmed or confirmed
+        if first:
+            self.commit_at_start = pointer.commit
         # The first that is confirmed takes the place of a disk's copy of it.
         if pointer.serial < self.pointer.serial or (pointer.serial == self.pointer.serial and not first):
             return []

@@ -415,6 +415,7 @@ class Commits:
             untrained=is_untrained,
             first_weights=first_weights,
             retraining=retraining,
+            has_updates=self._has_updates(attempt, snapshot),
         )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
@@ -422,6 +423,14 @@ class Commits:
             return [*effects, Append(self._entered), FileSegment()]
         version = Version(first, [], now.wall)
         return [*effects, Append(version), Append(self._entered), SetModel(attempt.model), FileSegment()]
+
+    def _has_updates(self, attempt: _CommitAttempt, snapshot: Snapshot) -> bool | None:
+        """A commit that only holds another's state has that one's history."""
+        if attempt.takeover:
+            return attempt.takeover.source.commit.has_updates if attempt.takeover.source else False
+        restored_at, _ = self._commit_log.log_state.restore
+        is_a_copy = snapshot.version == restored_at or self._source_for(attempt)
+        return self._entered.has_updates if self._entered and is_a_copy else snapshot.version >= 0
 
     def _may_start_afresh(self, attempt: _CommitAttempt) -> bool:
         """The new model's trainer is still there, and no update of the old one can be under way (I1)."""

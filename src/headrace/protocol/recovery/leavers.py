@@ -29,7 +29,7 @@ class Leavers:
                 if not self._has_looked(since):  # I16: a trainer goes only after a look at the checkpoint
                     continue
                 fate = "damaged" if is_checkpoint_missing else fate
-            if fate:
+            if fate and not self._commit_log.is_leaving_pending:
                 self.answers[leaver.trainer] = LeaveAnswer(leaver.version, leaver.state, fate)
 
     def _fate(self, version: int, state: int) -> VersionFate | None:

@@ -47,9 +47,13 @@ class Offers:
         )
         retraining = commit.retraining if commit else Retraining()
         has_closed = log_state.resumes > (first.resumes if first else 0)
-        return RunWeights(
-            first, has_closed, None if is_changing else self._is_held, retraining, log_state.called_off
-        )
+        is_held = None if is_changing else self._is_held
+        has_restarted = self.is_untrained and self._is_found_after_a_restart()
+        return RunWeights(first, has_closed, is_held, retraining, log_state.called_off, has_restarted)
+
+    def _is_found_after_a_restart(self) -> bool:
+        has_served = any(status.offer.has_served_model for status in self._rounds.last_statuses())
+        return self._commit_log.pointer.commit == self._commit_log.commit_at_start and not has_served
 
     @property
     def is_untrained(self) -> bool:

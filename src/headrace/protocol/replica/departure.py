@@ -14,6 +14,7 @@ from headrace.core.stored.records import run_in
 class Departure:
     def __init__(self) -> None:
         self.is_under_way = False
+        self.has_failed = False  # as in Leave
         self.version = self.committed = -1
         # The latest commit that came with a founding, of the run that it first heard of. The disk gives none.
         self.witnessed, self.founding = -1, 0
@@ -44,7 +45,7 @@ class Departure:
         return self.request()
 
     def request(self) -> list[Message]:
-        return [Leave(self.version, self.state)] if self.is_under_way else []
+        return [Leave(self.version, self.state, self.has_failed)] if self.is_under_way else []
 
     def aim_at(self, version: int, state: int = 0) -> list[Message]:
         self.version, self.state, self.fate = version, state, None

@@ -6,15 +6,16 @@ trainer's. Later ones take the next number, and are taken only while no trainer 
     in any run         from a trainer whose `replace_weights` is higher than any that the run has had
     never trained      from a trainer with another model, which could not load the run's
     closed untrained   from a trainer with other weights, as the script may have been corrected
+    crashed untrained  the same, once the leader and every stager are new, as at the run's first start
 
 A retrain's are taken even from trainers that hold it: see recovery/takeovers.py. Weights that came by a
 retrain or by `replace_weights` count as trained, since the user chose them: no later script corrects them.
 
-That leaves other weights in an untrained run that has not closed. They may be a correction, or the random
+That leaves other weights in an untrained run that is still up. They may be a correction, or the random
 draw of a trainer that only means to join. So it loads if it came with those that gave or hold the run's, or
 if it says so, and is refused otherwise.
 
-The stager and the leader both go by `choose`, and all that it reads of the run is durable.
+The stager and the leader both go by `choose`.
 """
 
 from enum import Enum, auto
@@ -83,7 +84,9 @@ def choose(
         return Choice.LOAD if model == runs else Choice.OFFER
     if weights.has_closed or not (model == runs or model.could_succeed(runs)):
         return Choice.OFFER
-    return Choice.LOAD if own.job and own.job == first.job else Choice.UNKNOWN
+    if own.job and own.job == first.job:
+        return Choice.LOAD
+    return Choice.OFFER if weights.has_restarted else Choice.UNKNOWN
 
 
 def is_held(statuses: list[Status]) -> bool:

@@ -270,8 +270,9 @@ class TrainerSession:
                 saved = replace(message, checksum=None) if self._is_streaming else message
                 effects = [_share_saved(self.offer, self.saving, saved)]
                 self.saving, self.has_begun_save, self._is_streaming = None, False, False
-            case Leave(version, state):
-                self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
+            case Leave(version, state, has_failed):
+                self.replica.leaver = Leaver(self.trainer, version, state, has_failed)
+                self.supply.wants = False
                 self.replica.skips_ahead, self._told_fate = False, None
                 effects = [*self._dismiss_if_blank(), ev.SendUpdates()]
             case Present(is_saving):

@@ -9,6 +9,10 @@
 
 The ledger and other processes know the middle three as one phase, `draining`. The terms of a stop and the
 start of training on are in the log state, so the next leader carries on from there.
+
+Training on that was asked for is judged once, as CLOSING begins and the last version is committed. It is
+*cut* unless the log shows its versions or its seconds, or that a trainer chose to leave with that version,
+or a stop has ended it.
 """
 
 import logging
@@ -16,7 +20,7 @@ import math
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 
-from headrace.core.messages import FeederReport, Stop
+from headrace.core.messages import FeederReport, Status, Stop
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Phase, PhaseChange, TrainOn
 from headrace.protocol.effects import Instant, Notice
@@ -26,6 +30,8 @@ from headrace.protocol.log.commit_log_events import (
     BeginTrainingOn,
     CutTrainingOn,
     FileSegment,
+    NoteLeaving,
+    NoteTrainingOn,
     SetStop,
 )
 from headrace.protocol.recovery.absences import Absences, few
@@ -58,6 +64,13 @@ class ProgressChecked:
 
 
 @dataclass(slots=True)
+class LeaversHeard:
+    """Comes with each heartbeat, also before the stream ends, since a script may end its loop at any time."""
+
+    statuses: list[Status]
+
+
+@dataclass(slots=True)
 class HoldReleased:
     """Answers `CheckHold`, unless the run is held open."""
 
@@ -72,7 +85,7 @@ class Reopen:
     """A closed run is being resumed."""
 
 
-ShutdownEvent = StopAsked | ProgressChecked | HoldReleased | Announcing | Reopen
+ShutdownEvent = StopAsked | ProgressChecked | LeaversHeard | HoldReleased | Announcing | Reopen
 
 
 # Effects.
@@ -83,7 +96,10 @@ class CheckHold:
     """Every rank has finished. Ask whether the launcher holds the run open, as a rank may yet open again."""
 
 
-ShutdownEffect = CheckHold | Append | FileSegment | SetStop | BeginTrainingOn | CutTrainingOn | Notice
+ShutdownEffect = (
+    CheckHold | Append | FileSegment | SetStop | Notice
+    | BeginTrainingOn | NoteTrainingOn | NoteLeaving | CutTrainingOn
+)  # fmt: skip
 
 
 class ShutdownPhase(Enum):
@@ -116,11 +132,12 @@ class Shutdown:
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._cut_off_at = now  # when it last waited for samples or for a node that is out of reach
-        self._left_at = -1  # the latest version with which a trainer has asked to leave
+        self._served_s: float | None = None  # at the last heartbeat, unless training on then had no trainer
+        self._unshown_s = 0.0  # of training on, which no update has followed yet
+        self._updates_seen = self._log_state.training_on_updates  # at the last heartbeat
         self._held_at = math.inf  # the last heartbeat at which a fresh sample may have been left
         self._empty_heartbeats = 0.0  # in a row, at which no stager had an unseen sample
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
-        self._given_up_after: tuple[int, int] | None = None  # likewise, when training on could not go on
 
     @property
     def frozen(self) -> bool:
@@ -157,13 +174,16 @@ class Shutdown:
         return self.frozen or (undo_at is not None and now.wall >= undo_at - TURNS_S)
 
     def _must_save(self, now: Instant) -> bool:
-        return self._is_out_of_patience(now) or not self._log_state.stop_drains
-
-    def _is_out_of_patience(self, now: Instant) -> bool:
         if self._absences.has_given_up:  # I18: a trainer that is frozen for good does not hold the drain
             return True
+        return self._is_stopped(now) or (bool(self._log_state.stop_train_on) and self._has_stalled(now))
+
+    def _is_stopped(self, now: Instant) -> bool:
+        """Whether the terms of a stop allow no more training."""
+        if not self._log_state.stop_drains:
+            return True
         if self._log_state.stop_train_on:  # that stop's patience and deadline were for the drain
-            return self._has_stalled(now)
+            return False
         patience_s = self._log_state.stop_patience_s
         is_still = patience_s is not None and self._still_s(now) > patience_s + 3 * self._batch_s()
         return is_still or self._is_past_deadline(now) or self.may_undo(now)
@@ -174,9 +194,13 @@ class Shutdown:
                 return self._on_stop(request, now)
             case _, ProgressChecked():
                 return self._on_progress(event, now)
+            case _, LeaversHeard(statuses) if self.train_on and not self.frozen:
+                leavers = (each for status in statuses for each in status.node.leavers)
+                version = max((each.version for each in leavers if not each.has_failed), default=-1)
+                return [NoteLeaving(version)] if version > self._log_state.left_with else []
             case ShutdownPhase.RUNNING, HoldReleased():
                 return self._enter(Phase.DRAINING, now)
-            case ShutdownPhase.TRAINING_ON, Announcing() if self._has_trained_enough(now):
+            case ShutdownPhase.TRAINING_ON, Announcing() if self._has_trained_enough():
                 self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
             case ShutdownPhase.CLOSED, Reopen():
                 return self._enter(Phase.RUNNING, now)
@@ -235,30 +259,21 @@ class Shutdown:
         return []
 
     def _on_draining(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
-        effects: list[ShutdownEffect] = []
+        effects = self._time_training_on(progress.served_s, now)
         drained = self._has_drained(progress, now) or self._is_past_deadline(now)
         if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
             self._awaited_at = now.awake
         if self.waiting_for or self._absences.awaited:
             self._cut_off_at = now.awake
-        if self.phase is ShutdownPhase.TRAINING_ON:
-            heard = (each.node for each in self._rounds.statuses())
-            self._left_at = max([self._left_at, *(max(each.leaving, each.left_with) for each in heard)])
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
-        if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
-            effects += self._give_up_training_on()
         if self._must_save(now):
-            is_to_come = self.phase is ShutdownPhase.DRAINING and self._log_state.stop_train_on
-            is_owed = is_to_come or self.phase is ShutdownPhase.TRAINING_ON
-            if is_owed and (self._has_stalled(now) or self._absences.has_given_up):
-                effects += self._give_up_training_on()
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
-            if self._has_trained_enough(now):
+            if self._has_trained_enough():
                 self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
             elif self._cannot_train_on(now):
-                effects += self._give_up_training_on()
+                self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.DRAINING and drained:
             self.phase = ShutdownPhase.TRAINING_ON if self.train_on else ShutdownPhase.SAVING
             if nodes := few(sorted(self._drain.given_up)):
@@ -266,11 +281,13 @@ class Shutdown:
             if self.train_on:
                 text = "The stream has ended, and training goes on from the reservoirs"
                 effects += [Notice(logging.INFO, text), BeginTrainingOn()]
-                effects += self._give_up_training_on() if self._cannot_train_on(now) else []
         if (
             self.phase is ShutdownPhase.SAVING
             and progress.saved  # I16: a run closes only at a version that is committed
         ):
+            if self._is_training_on_cut(now):
+                text = "Training on was cut short, for lack of samples or of trainers"
+                effects += [Notice(logging.ERROR, text), CutTrainingOn()]
             effects += self._enter(Phase.CLOSING, now)
         return effects
 
@@ -292,15 +309,31 @@ class Shutdown:
         self._empty_heartbeats = answered - self._held_at
         return self._empty_heartbeats >= EMPTY_HEARTBEATS
 
-    def _has_trained_enough(self, now: Instant) -> bool:
-        assert self._log_state.training_on_from is not None
-        (since, version), length = self._log_state.training_on_from, self.train_on
-        timed_out = 0 < length.seconds <= now.wall - since and self._has_trained_on()
-        return not length or timed_out or 0 < length.versions <= self._commit_log.version - version
+    def _time_training_on(self, served_s: float, now: Instant) -> list[ShutdownEffect]:
+        """Time counts while a trainer is alive and in reach, and only once an update has followed it."""
+        if self.phase is not ShutdownPhase.TRAINING_ON:
+            self._served_s = served_s
+            return []
+        nodes = (status.node for status in self._membership.answering(now.awake))
+        has_trainer = any(node.active or any(each.version >= 0 for each in node.absent) for node in nodes)
+        if has_trainer and self._served_s is not None:
+            self._unshown_s += served_s - self._served_s
+        self._served_s = served_s if has_trainer else None
+        if self._updates_seen == self._log_state.training_on_updates:
+            return []
+        shown_s, self._unshown_s = self._unshown_s, 0.0
+        self._updates_seen = self._log_state.training_on_updates
+        return [NoteTrainingOn(shown_s)]
 
-    def _has_trained_on(self) -> bool:
-        start = self._log_state.training_on_from
-        return start is not None and self._commit_log.version > start[1]
+    def _has_trained_enough(self) -> bool:
+        if not (length := self.train_on):
+            return True
+        versions, seconds = self._log_state.surviving_training_on(self._commit_log.version)
+        return 0 < length.versions <= versions or 0 < length.seconds <= seconds
+
+    def _is_training_on_cut(self, now: Instant) -> bool:
+        has_left = self._log_state.left_with >= max(0, self._commit_log.version)
+        return not (self._has_trained_enough() or has_left or self._is_stopped(now))
 
     def _cannot_train_on(self, now: Instant) -> bool:
         """A first stager may yet come, and load a save."""
@@ -309,17 +342,6 @@ class Shutdown:
     def _has_nothing_left(self) -> bool:
         statuses = [seen.status for seen in self._membership.seen.values()]
         return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.samples.seen for s in statuses)
-
-    def _give_up_training_on(self) -> list[ShutdownEffect]:
-        """It fails the run, unless it has made some versions and its last trainer chose to leave."""
-        self.phase, self._given_up_after = ShutdownPhase.SAVING, self._log_state.restore
-        has_left = self._left_at >= self._commit_log.version
-        if has_left and self._has_trained_on() and not self._has_nothing_left():
-            return []
-        return [
-            Notice(logging.ERROR, "Training on was cut short, for lack of samples or of trainers"),
-            CutTrainingOn(),
-        ]
 
     def _still_s(self, now: Instant) -> float:
         """How long there has been no new version, since the stop was asked for and with trainers at hand."""

@@ -87,7 +87,7 @@ class Trainers(Receiver):
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
         self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
         self.kept_means: dict[int, tuple[KeptMean, Bytes]] = {}  # by checksum, until their round has ended
-        self._wake_at, self.left_with = 0.0, -1  # for the second, see NodeStatus
+        self._wake_at = 0.0
         self._has_served_model = self._keeps_pages = False
         self._count_alive = count_alive
         self._unattached: list[tuple[int, float]] = []  # the run's version and the time when each was missed
@@ -179,7 +179,7 @@ class Trainers(Receiver):
     def on_down(self, link: Link) -> None:
         if session := self.sessions.pop(link, None):
             del self._links[session]
-            self._count_at, self.left_with = 0.0, max(self.left_with, session.replica.leaving)
+            self._count_at = 0.0
             self._last_gradients.append((session.trainer, session.last_gradient))
             self._eval_buffer.note_death(session)
             self.step(session, ev.LinkLost(self._marks.take_back(session.supply.mark)))

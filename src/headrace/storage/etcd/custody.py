@@ -92,6 +92,23 @@ class Custody:
             return is_recent and is_whole and replace(now, extent=note.extent) == note
         return False
 
+    def was_rolled_back(self) -> bool:
+        """Whether the counterfoils show that this very directory has had more than it has now."""
+        with contextlib.suppress(OSError):
+            if not (note := self._read()):
+                return False
+            facts = self.data.stat()
+            here = note.boot, (facts.st_dev, facts.st_ino), facts.st_ctime_ns
+            own = [
+                each
+                for each in _read_counterfoils(note.seat).values()
+                if (each.boot, each.inode, each.changed_ns) == here
+            ]
+            # A kill may leave a counterfoil ahead of its note, but not of the log.
+            reached = max((each.extent[:2] for each in own), default=note.extent[:2])
+            return note.extent[:2] < reached and measure_log(self.data, note.extent)[:2] < reached
+        return False
+
     def keep(self, member_id: int) -> None:
         """Call it often, for as long as that member's log is known to be current."""
         with self._keeping, contextlib.suppress(OSError), contextlib.ExitStack() as exits:

@@ -271,6 +271,7 @@ class EtcdSupervisor:
         self._data = run.path / data_directory(run, index).name  # as people know it
         self._url, self._learner_mark = peer_addresses(run)[index].url, learner_mark(run, index)
         self.waiting = ""  # for which keepers, and what the operator can do
+        self.votes = False  # its etcd runs, and is a full member
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
         self._others = [address for i, address in enumerate(client_addresses(run)) if i != index]
@@ -490,12 +491,12 @@ class EtcdSupervisor:
                     break
                 child.trim_log()
                 self._keep(child.custody)
-                votes = votes or self._become_voter()
+                self.votes = votes = votes or self._become_voter()
                 self.waiting = "" if votes else self._explain_stall(time.monotonic() - began)
         finally:
             child.kill()
             self._keep(child.custody)
-            self._child, self._running = None, False
+            self._child, self._running, self.votes = None, False, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data() or self._damaged.is_set()
             self._rejections = self._rejections + 1 if self._rejected and not joining else 0

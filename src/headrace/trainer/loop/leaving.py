@@ -170,7 +170,8 @@ class Closer:
         parts, driver, machine, link = self._parts, self._driver, self._driver.machine, self._link
         wait = ending.LeavingWait(self._timeout_s, parts.replica.state_bytes, parts.node)
         driver.hands_off = self._access.is_model_in_use()
-        parts.outstanding.abandon_all("crashed" if ending.is_crashing() else "unused")
+        machine.departure.has_failed = ending.is_crashing()
+        parts.outstanding.abandon_all("crashed" if machine.departure.has_failed else "unused")
         driver.leave()
         why = ""
         refusal: HeadraceError | None = None

@@ -99,15 +99,18 @@ function drawLedger({ samples, rates, exact, phase, at_least, lost_processes, lo
       html("td", {}, n === null ? "" : percent(Math.min(1, n / (samples.offered || 1)))))));
 }
 
-function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {}, version, committed }) {
+function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {}, version, committed, copies, copies_in_words }) {
   const covered = held_out_steps.map(([first, last]) => `${first}–${last}`).join(", ");
   const numbered = (n) => (n < 0 ? "–" : whole(n));
+  const least = copies?.independent, most = copies?.independent_at_most;
+  const independent = !copies ? "unknown" : least < most ? `${least} to ${most}` : `${least}`;
   put("#loss h2 small", curves.versions_each > 1 ? `mean of each ${whole(curves.versions_each)} versions` : "by version");
   put("#loss .figures",
     figure(digits(loss), "training", "color: var(--waiting)"),
     figure(digits(held_out_loss), covered ? `held out, steps ${covered}` : "held out", "color: var(--held)"),
     ...Object.entries(scores).map(([name, { value }]) => figure(digits(value), name, "color: var(--held)")),
-    figure(numbered(version), "version"), figure(numbered(committed), "committed"));
+    figure(numbered(version), "version"), figure(numbered(committed), "committed"),
+    html("div", { title: copies_in_words }, figure(independent, "independent copies")));
   const losses = [...curves.training, ...curves.held_out].map(([, value]) => value);
   if (!losses.length) return put("#loss .chart", html("p", {}, "No version yet"));
   const { range, log, ticks } = fitted(losses, 5);
