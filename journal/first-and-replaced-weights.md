@@ -19,6 +19,20 @@ One timer is left. A trainer that is started by hand waits 1 s before it acts on
 
 **Limit:** once a run has closed untrained, its weights stay open to replacement until it trains or takes others, even if a trainer with the same ones has come and gone.
 
+### After a crash of everything
+
+A power cut between the first weights' commit and the first update left a run that refused the very command that began it: the new launch has another job, and its script another draw.
+But "restarting processes is all it takes".
+
+| Option | Why not, or why |
+|---|---|
+| Load the run's | Right for a draw, but a script that was corrected after a crash would be overruled in silence, which is 363 again. |
+| Take the new ones from any other job | A job that only joins a live run would replace weights that the first job had loaded from a file. |
+| Go by the log state's `outages` | One is presumed at each change of leader until a feeder writes, and an idle feeder writes nothing. |
+| **Take them if the leader's process and every stager are newer than the last trainer that held them** | Chosen. The run is then as at its first start, when the first trainer's weights are taken too. Nothing trained is lost, and the new version has a higher number. |
+
+A trainer of the same job, or with `HEADRACE_JOIN=1`, still loads.
+
 ## Replacing trained weights
 
 The same script is run again by restarted and late trainers and at each requeue, so the request needs an identity.

@@ -31,3 +31,5 @@ takes such an entry for a torn write, and drops the rest. `storage/etcd/wal.py` 
 - With `/tmp` full, a plain restart waited for a keeper that was gone. The counterfoil had one place, and failed there in silence. It now goes in both, and every one that is there must fit.
 
 The tests are the last two in `tests/etcd/test_cold_start.py`.
+
+**Closed** as [undetectable](../undetectable-disks.md).

@@ -39,3 +39,5 @@ A stager holds its trainers' word, and its own from earlier terms, against each 
 **Test.** `test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers`, and the three after it.
 
 **What that broke,** as independent testing found. A closing trainer with no stager reads the latest commit from the disk. It put that down to the last term that it knew, and so stopped a sound run. It now testifies only to a commit that came with its mark.
+
+**Closed** as [undetectable](../undetectable-disks.md).

@@ -27,3 +27,5 @@
 **What is left.** A clone of the whole machine, with its names, which nothing tells from a reboot. Shared file systems were tried only as lines of a made-up mount table, and ext4 on loop devices.
 
 **Test.** `tests/storage/test_volumes.py`.
+
+**Ended.** A run no longer deletes outside its directory: see [the journal](../whose-run-and-whose-save.md).

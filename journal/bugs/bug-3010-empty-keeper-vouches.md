@@ -30,3 +30,5 @@ So a mounted snapshot of a whole volume still passes for the original, as in [bu
 **A snapshot that is mounted from another device, or on another machine, is now a copy.** `home` also names its volume, as [a save does](bug-1018-copy-with-the-same-inode.md). Only local disks are compared, since a login node may know a shared file system by another name, and its reader must not be refused.
 With ext4 on loop devices, `export` then refused. The cost: a keeper's own disk that moves counts as a copy until its keeper has caught up, which matters only if it lags and another is missing.
 What is left is a snapshot that is put back on the same device, which is bug 1007's case, and a snapshot of a shared file system. See `tests/storage/test_volumes.py`.
+
+**Ended** on the keeper's own machine, and [undetectable](../undetectable-disks.md) elsewhere.

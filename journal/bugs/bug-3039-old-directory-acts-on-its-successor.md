@@ -17,3 +17,5 @@
 **What the first fix broke,** as independent testing found. It read every `head.json` before it asked, so one keeper's hung disk hung `status` and `stop`. Each is now read on a thread, and waited for 2 s at most.
 
 **A twin,** also from independent testing: a follower of the old directory got the successor's weights. It now goes by the disk, and tells the successor nothing of that, which would stop it. Scores, held-out batches and traces make the same check.
+
+**Ended** for earlier releases' runs too: see [the journal](../whose-run-and-whose-save.md).

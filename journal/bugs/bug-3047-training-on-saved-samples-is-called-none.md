@@ -9,3 +9,5 @@
 **Test.** `tests/watch/test_saved_samples_alone.py`.
 
 **Cost.** `used` is still a lower bound. In such a run, a last retrain from a file that made no update also counts as trained.
+
+**Ended.** Each commit now says whether its history has an update: see [the journal](../success-on-committed-facts.md).

@@ -13,3 +13,5 @@
 **Test.** `test_training_on_that_a_stop_asks_for_and_that_never_begins_is_cut` in `tests/protocol/test_training_on.py`.
 
 **What is left.** A second tester found its twin: training on that `run.toml` asks for is still skipped in silence if the run gives up on frozen trainers in the drain. `is_to_come` could go by `self.train_on` in that case, which was not tried.
+
+**Ended.** Training on is now judged once, at the close: see [the journal](../success-on-committed-facts.md).

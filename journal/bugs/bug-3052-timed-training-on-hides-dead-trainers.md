@@ -9,3 +9,5 @@
 **Fix.** None was tried. Time in which no trainer is active should probably not count as served.
 
 **Test.** `tests/known/faults/timed_training_on_hides_dead_trainers.py`, which is expected to fail.
+
+**Ended.** Only seconds that a version followed now count: see [the journal](../success-on-committed-facts.md).

@@ -9,3 +9,5 @@
 **Fix.** None was tried: the choice has to go into the ledger. The fix for 2052 stays, since a false success after any outage is worse than this false failure.
 
 **Test.** `tests/known/faults/early_stop_fails_after_a_reboot.py`, which is expected to fail.
+
+**Ended.** The choice to leave is now in the log state: see [the journal](../success-on-committed-facts.md).

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
 from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.storage.copies import rolled_back
 from headrace.storage.etcd import custody, process
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
 from headrace.storage.etcd.roll_call import go_on_without
@@ -329,13 +330,13 @@ def test_a_file_system_that_is_rolled_back_with_its_note_is_not_taken_for_curren
     alone.put(b"after the snapshot")
     alone.kill(0)
     redate(note)
-    assert is_current(alone, 0)
+    assert is_current(alone, 0) and not rolled_back(alone.run)
     name, frames_bytes, file_bytes = snapshots[-1].extent
     for nbytes in frames_bytes, file_bytes:
         os.truncate(data / "member/wal" / name, nbytes)
     note.write_bytes(seal_json(msgspec.json.encode(snapshots[-1])))
     redate(note)  # a real rollback would bring the files' old times back
-    assert not is_current(alone, 0)
+    assert not is_current(alone, 0) and rolled_back(alone.run) == {0}
 
 
 def test_a_log_ends_at_a_sector_that_has_been_lost_inside_an_entry(new_cluster):

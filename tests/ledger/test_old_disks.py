@@ -206,3 +206,11 @@ def test_a_keeper_ends_once_the_disks_show_that_the_others_closed_and_left_witho
         with nullcontext() if but else pytest.raises(SystemExit, match=str(INCOMPLETE)):
             looks.pop()()
         assert len(looks) == bool(but)
+
+
+@pytest.mark.parametrize(("in_sight", "is_doubted"), [((0, 2), True), ((0, 1, 2), False)])
+def test_a_volume_that_went_back_to_a_snapshot_is_no_witness(run, monkeypatch, in_sight, is_doubted):
+    closed_on(run, *in_sight)
+    assert not Source(run, NOBODY).doubts()
+    monkeypatch.setattr(source, "rolled_back", lambda _: {0})
+    assert bool(Source(run, NOBODY).doubts()) is is_doubted
