@@ -305,14 +305,20 @@ REVERSALS = [
     Reversal(
         "I16",
         "training on that no trainer chose to leave is said to be cut short",
-        fixed="if has_left and self._has_trained_on()",
-        before="if self._has_trained_on()",
+        fixed="has_left = self._log_state.left_with >= max(0, self._commit_log.version)",
+        before="has_left = True",
     ),
     Reversal(
         "I16",
-        "training on that a stop asked for, and that never began, is said to be cut short",
-        fixed="is_owed = is_to_come or self.phase",
-        before="is_owed = self.phase",
+        "training on that was asked for, and that never began, is said to be cut short",
+        fixed="if self._is_training_on_cut(now):",
+        before="if self._log_state.training_on_from and self._is_training_on_cut(now):",
+    ),
+    Reversal(
+        "I16",
+        "time in which no trainer was at hand does not count as training on",
+        fixed="has_trainer = any(",
+        before="has_trainer = True or any(",
     ),
     Reversal(
         "I18",

@@ -135,6 +135,7 @@ def test_the_leaders_answer_where_version_5_restores_2_and_7_is_committed(versio
         published=SimpleNamespace(pointer=SimpleNamespace(commit=commit)),
         states=states,
         digest_on_record=states.get,
+        is_leaving_pending=False,
     )
     leavers = Leavers(commit_log, has_looked=lambda since: True)
     leavers.survey([status(1, leavers=(Leaver(9, version, state),))], False, 0.0)

@@ -297,6 +297,8 @@ def test_a_choice_to_leave_outlives_every_process_that_heard_of_it(is_committed)
         if is_committed:  # so that it has no commit to wait for
             run.withhold_batches("trainer-0")
             run.wait(3)
+            assert run.pointer.is_saved
+            run.loop("trainer-0")._leave()  # in the midst of its wait for a batch
         run.leave("trainer-0")
         run.until("it has gone", lambda: not run.site.posts["trainer-0"].process.alive)
         run.restart("stager-0", *KEEPERS)

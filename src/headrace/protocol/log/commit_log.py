@@ -451,9 +451,8 @@ class CommitLog:
                 case _Filing():
                     if not self._has_filed:
                         pointer, self._has_filed = _with_term_start(pointer, change.file), True
-                    pointer = replace(
-                        _with_segment(pointer, change), earlier=self._earlier, copies=self._copies
-                    )
+                    pointer = replace(_with_segment(pointer, change), earlier=self._earlier)
+                    pointer = replace(pointer, copies=self._copies)
                     puts |= change.log_state
                     deletes += change.archived
         for key in deletes:
