@@ -7,9 +7,9 @@ that may be the other keeper's machine. So there is a least and a most.
 
 from collections.abc import Callable, Mapping, Sequence
 from itertools import combinations
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from headrace.core.bounds import Natural
 
@@ -26,7 +26,7 @@ class CommitCopies(Struct, frozen=True, array_like=True):
     """The keepers that had a checkpoint, and were in touch with the leader."""
 
     version: int
-    places: tuple[DiskPlace, ...]
+    places: Annotated[tuple[DiskPlace, ...], Meta(max_length=5)]
 
 
 def _are_apart(one: DiskPlace, other: DiskPlace) -> bool:
