@@ -112,26 +112,6 @@ class Rig:
         for process in dying:
             process.wait()
 
-    def exits(self, *indices, patience_s=90):
-        keepers = [self.processes[f"keeper-{index}"] for index in indices or self.everyone]
-        within(patience_s, lambda: all(each.poll() is not None for each in keepers))
-        return [each.poll() for each in keepers]
-
-    def close(self, *indices):
-        """Stops the run, and waits for those keepers to exit with 0. Returns the last commit."""
-        import headrace
-
-        self.flag("rest")
-        headrace.stop(self.work)
-        if any(code != 0 for code in self.exits(*indices)):
-            raise CannotTell(f"at the close, the keepers exited with {self.exits(*indices, patience_s=0)}")
-        self.kill()
-        self.flag("rest", False)
-        return self.status(self.machine(indices[0] if indices else 0)).get("committed")
-
-    def flag(self, name, up=True):
-        (self.notes / name).touch() if up else (self.notes / name).unlink(missing_ok=True)
-
     def status(self, directory=None):
         import headrace
 
