@@ -63,10 +63,13 @@ def measure(directory: Path, parameters: dict[str, str], options: argparse.Names
     file.write_text("\n".join(lines))
     role = [sys.executable, "-m", "benchmarks.bridge"]
     writing = [*role, str(stream), json.dumps(LOOPBACK | parameters), str(options.step_mb)]
+    guard = [sys.executable, "-m", "headrace", "guard", "--run", str(directory / "run")]
     bridging = [sys.executable, "-m", "headrace", "bridge", str(stream), str(file)]
     with (
         headrace.LocalRun(directory / "run", simulation=bridging, training=role) as run,
-        subprocess.Popen(writing, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer,
+        subprocess.Popen(
+            [*guard, *writing], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        ) as writer,
     ):
         try:
             times = through_pauses(run, "rank-0", writer, options.step_s)

@@ -243,7 +243,6 @@ int64_t Blocks::copy(Block &block) {
 
 void Blocks::clear() {
     by_variable.clear();
-    values.clear();
     latest.clear();
     latest_leader = nullptr;
     effort = {};

@@ -108,7 +108,6 @@ struct Written {
 class Blocks {
   public:
     std::map<std::string, Written> by_variable;
-    std::set<std::string> values; // the names of the step's single values, taken or not
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
     double may_buy_s = 0; // the time of which halving buys a part

@@ -64,6 +64,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             if (!is_writer())
                 throw Mistake("Give the plugin only to an IO that writes: it has nothing to read.");
             process.open(Settings()); // so that the ledger also hears of a mistake in the settings
+            process.note_file(is_open = true);
             process.open(settings = Settings(m_IO.Parameters()));
             process.note_io(m_IO.Name(), settings);
             blocks.turns = &process.turns[settings.kinds.empty() ? "" : settings.kinds[0].name];
@@ -112,6 +113,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // rank has no array in it: else the rank's later steps would have other numbers than its neighbours'.
     void DoClose(int) override {
         if (is_writer() && (was_begun || has_put || !adios2_step)) EndStep();
+        std::lock_guard lock(process.mutex);
+        if (std::exchange(is_open, false) && earlier_ranks == process.earlier_ranks) process.note_file(false);
     }
 
 #define PUT(T)                                                                                               \
@@ -354,7 +357,6 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             adios2::ShapeID shape = put.shape_id;
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
             bool is_scalar = settings.is_scalar(name);
-            if (is_value) blocks.values.insert(name);
             if (is_value || is_scalar) check_not_taken(name, shape == adios2::ShapeID::GlobalValue);
             if (is_scalar) {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
@@ -414,7 +416,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     int64_t step_of(const Frame &frame) const {
         if (!frame.iteration.empty()) return openpmd::iteration_number(m_IO, frame.iteration);
-        if (settings.step.empty()) return process.counted_step();
+        if (settings.step.empty()) return process.counted_step(settings);
         Scalar step = frame.scalar(settings.step);
         if (!step.type.as_integer)
             throw Mistake("Name as `step` an integer, not " + quoted(settings.step) + ".");
@@ -427,6 +429,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     inline static auto &flushed = *new std::map<Engine *, std::thread::id>;
     Process &process = Process::get();
     size_t earlier_ranks = 0; // as it opened
+    bool is_open = false;
     Settings settings;
     Blocks blocks;
     std::set<std::string>

@@ -84,7 +84,7 @@ bool is_matched_by_id(const Kind &kind) { return !kind.match.empty() && kind.mat
 // A local block is known only by its place among the Puts. If their number changes, any may have moved up, so
 // none is its former self. Rows that are matched by id cannot be mistaken for each other even then.
 int64_t local_identity(const Kind &kind, const Block &block) {
-    return ((is_matched_by_id(kind) ? 1 : block.among) << 32) + block.number;
+    return ((is_matched_by_id(kind) ? 0 : block.among) << 32) + block.number;
 }
 
 // For each array, its blocks in the order of the boxes: by their starts and sizes if all the arrays are
@@ -237,10 +237,6 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         box.local_rows = sizes[at][axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]);
         rows += box.local_rows;
     }
-    for (size_t at = 0; at < boxes.size() && kind.target_after; at++) {
-        int64_t start = tile_axes ? identity_of(boxes[at].origin) : boxes[at].origin[0];
-        boxes[at].place = {start, tile_axes ? start : start + sizes[at][0] - 1};
-    }
     return boxes;
 }
 
@@ -306,12 +302,14 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 void Intake::follow(int64_t step) {
     rewinds += step < latest_step;
     if (step == latest_step) return;
-    if (!places.empty() || ends_empty) ended_empty = std::exchange(ends_empty, false);
-    places.clear();
-    local_rows = 0;
-    parts.begin_step();
-    is_in_step = false;
+    begin_step();
     latest_step = step;
+}
+
+void Intake::begin_step() {
+    ios.clear();
+    parts = 0;
+    local_rows = 0;
 }
 
 std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t rank) {
@@ -373,59 +371,37 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     return boxes;
 }
 
-// Several IOs may each write their own blocks of a step. Blocks in the same place, or of the same IO, are
-// another attempt at it.
-bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes) {
-    if (places.empty()) return false;
-    if (!has_puts(kind, frame)) return false;
-    if (parts.has_written(frame.io.Name())) return true;
-    bool has_places = !boxes.empty() && boxes[0].local_axis < 0;
-    // Rows would find targets in any part. To lose a step's pairs does less harm than false ones.
-    bool is_doubtful = is_matched_by_id(kind) ? !has_places || !parts.has_lasting_io() : !has_places && !parts.has_lasting_io();
-    if (is_doubtful && parts.is_extra(frame.io.Name())) return true;
-    if (!has_places) return false;
-    std::sort(places.begin(), places.end(), [](Place one, Place other) { return one.last < other.last; });
-    return std::any_of(boxes.begin(), boxes.end(), [&](const Box &box) {
-        auto next = std::partition_point(places.begin(), places.end(),
-                                         [&](Place place) { return place.last < box.place.first; });
-        return next != places.end() && next->first <= box.place.last;
-    });
+bool Intake::is_again(const Kind &kind, const Frame &frame) const {
+    Repeat told = frame.settings.repeated_step;
+    if (!is_in_step() || told == Repeat::part) return false;
+    auto earlier = ios.find(frame.io.Name());
+    if (told == Repeat::untold) return earlier != ios.end() && earlier->second && has_puts(kind, frame);
+    return told == Repeat::attempt || earlier != ios.end();
 }
 
-void Intake::begin_again() {
-    rewinds++;
-    places.clear();
-    local_rows = 0;
-    parts.begin_again();
+void Intake::begin_again(int64_t step) {
+    if (step != latest_step) return;
+    rewinds += is_in_step();
+    begin_step();
 }
 
-// An attempt has the same single values as the first. A program that ends each step so makes none.
-void Intake::note_empty(const Frame &frame) {
-    if (!parts.has_written(frame.io.Name()) || frame.blocks.values != values) return;
-    ends_empty = true;
-    if (!ended_empty) begin_again();
-}
-
-void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again) {
-    is_in_step = is_in_step || has_puts(kind, frame);
-    if (!kind.target_after) return;
-    if (is_again) begin_again();
-    if (!is_again && !has_puts(kind, frame)) return;
-    values = frame.blocks.values;
-    rewinds += parts.doubts_first_step(frame.io.Name());
-    const int64_t part = parts.add(frame.io.Name()), first_row = local_rows;
+void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes) {
+    bool is_part = kind.target_after && has_puts(kind, frame);
+    note_io(frame, is_part);
+    if (!is_part) return;
+    // Local blocks have no place in an array, so their part must tell them from the step's others.
+    bool is_by_io = frame.settings.repeated_step == Repeat::by_io;
+    const int64_t part = is_by_io ? static_cast<int64_t>(std::hash<std::string>()(frame.io.Name()) >> 1) : parts;
+    const int64_t first_row = local_rows;
     for (Box &box : boxes) {
-        if (box.local_axis >= 0) {
-            box.origin[static_cast<size_t>(box.local_axis)] += first_row;
-            local_rows += box.local_rows;
-            if (is_matched_by_id(kind)) box.identity += part % 1024 << 22; // within the lower half
-            else if (part) box.identity = identity_of({box.identity, part, 0});
-        }
-        if (rewinds && is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
-            box.identity = ((rewinds + 1) << 32) + static_cast<int64_t>(places.size());
-        else if (rewinds) box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
-        places.push_back(box.place);
+        bool is_local = box.local_axis >= 0;
+        if (is_local) box.origin[static_cast<size_t>(box.local_axis)] += first_row;
+        local_rows += box.local_rows;
+        if (is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
+            box.identity = ((rewinds + 1) << 32) + (parts % 1024 << 22) + (is_local ? box.identity : &box - boxes.data());
+        else box.identity = identity_of({box.identity, is_local ? part : 0, rewinds});
     }
+    parts++;
 }
 
 // Returns the shape that a mesh's components have in common, if they have one.

@@ -6,7 +6,6 @@
 
 #include "description.h"
 #include "openpmd.h"
-#include "parts.h"
 
 namespace headrace_adios2 {
 
@@ -14,17 +13,11 @@ namespace headrace_adios2 {
 std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind &kind,
                          const std::string &variable);
 
-// Where a box of a paired kind lies, whatever a window has moved: the hash of its origin, or its range of rows.
-struct Place {
-    int64_t first = 0, last = 0;
-};
-
 // The arguments of one put.
 struct Box {
     std::map<std::string, Block> fields;
     Numbers origin;       // empty if each row is a sample
     int64_t identity = 0; // what it shares with its target, where its origin cannot tell
-    Place place;
     int local_axis = -1;    // along which local blocks lie end to end
     int64_t local_rows = 0; // how far it reaches along that
     // A late box is only counted. So it has no fields, if an earlier one has the same shapes.
@@ -43,22 +36,22 @@ class Intake {
     // `rank` counts within the simulation, or the ensemble's member.
     std::vector<Box> boxes(const Kind &kind, const Frame &frame, int64_t rank);
 
-    // Whether the step has had a frame before, which this one replaces and does not only add to.
-    bool is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes);
+    // Whether the latest step has had a Put of this kind, and it is paired.
+    bool is_in_step() const { return parts > 0; }
 
-    bool is_in_step = false; // whether the latest step has had a Put of the kind
+    // Whether the frame begins another attempt at that step, by what `repeated_step` says.
+    bool is_again(const Kind &kind, const Frame &frame) const;
+    void begin_again(int64_t step);
+    void note_io(const Frame &frame, bool had_puts) { ios[frame.io.Name()] |= had_puts; }
 
-    // For a frame with no array. Other ranks may be doing the step again.
-    void note_empty(const Frame &frame);
-
-    // Keeps the boxes from being the targets of steps that were thrown away.
-    void join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again);
+    // Gives the boxes identities that no thrown-away step's have, nor those of this step's other parts.
+    void join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes);
 
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;
 
   private:
-    void begin_again();
+    void begin_step();
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     Numbers find_constants(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &arrays);
     void complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box);
@@ -67,11 +60,10 @@ class Intake {
     bool has_names = false, has_begun = false;
     int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
     Numbers tile;
-    std::vector<Place> places; // of the latest step's boxes
-    int64_t local_rows = 0;    // of those boxes together
-    Parts parts;
-    std::set<std::string> values; // that came with the kind's latest Puts
-    bool ends_empty = false, ended_empty = false; // this step and the one before: an IO came again, with no array
+    // Of the present attempt at the latest step:
+    std::map<std::string, bool> ios; // those that have ended a frame, and whether with a Put of the kind
+    int64_t parts = 0;               // the frames that had such a Put, if the kind is paired
+    int64_t local_rows = 0;          // of their boxes together
     struct Filled {
         Scalar value;
         std::string like; // the array whose blocks' sizes it takes

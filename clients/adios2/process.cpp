@@ -88,7 +88,7 @@ bool Process::heed_environment() {
         if (const char *value = std::getenv(name); value && *value) wanted[name] = value;
     bool is_another = (out || gave_up) && wanted != opened_for;
     if (is_another) {
-        close(HEADRACE_FINISHED);
+        close(members_finish ? HEADRACE_FINISHED : HR_UNKNOWN);
         Process next;
         next.earlier_ranks = earlier_ranks + 1;
         next.turns = std::move(turns); // engines point into it
@@ -132,16 +132,22 @@ double Process::gathering_allowance_s(const Settings &settings) const {
     return may_join ? std::min(half_s, hr_left_s(out)) : half_s;
 }
 
-void Process::follow(const Settings &settings, int64_t step) {
-    for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
+// A rank sees only its own blocks, so it cannot tell what the others do in a step that comes again.
+void Process::follow(const Frame &frame, int64_t step) {
+    const auto &kinds = frame.settings.kinds;
+    for (const Kind &kind : kinds) intakes[kind.name].follow(step);
+    if (std::any_of(kinds.begin(), kinds.end(), [&](auto &kind) { return intakes[kind.name].is_again(kind, frame); }))
+        for (auto &entry : intakes) entry.second.begin_again(step);
+    for (const Kind &kind : kinds)
+        if (frame.settings.repeated_step == Repeat::untold && intakes[kind.name].is_in_step())
+            throw Mistake("Step " + std::to_string(step) + " comes again after the kind " + quoted(kind.name) +
+                          " has gone in. Set the parameter `repeated_step` to attempt if the step is done again, "
+                          "to part if this adds to it, or to by_io if each IO writes its part once an attempt.");
 }
 
 void Process::put_nothing(const Frame &frame, int64_t step) {
-    follow(frame.settings, step);
-    const auto &kinds = frame.settings.kinds;
-    // Other ranks may be writing a kind that this step has not had yet.
-    if (std::all_of(kinds.begin(), kinds.end(), [&](const Kind &kind) { return intakes[kind.name].is_in_step; }))
-        for (const Kind &kind : kinds) intakes[kind.name].note_empty(frame);
+    follow(frame, step);
+    for (const Kind &kind : frame.settings.kinds) intakes[kind.name].note_io(frame, false);
 }
 
 void Process::note_attributes(const Frame &frame) {
@@ -153,13 +159,21 @@ void Process::note_io(const std::string &name, const Settings &settings) {
     for (const Kind &kind : settings.kinds) io += '\0' + kind.name;
     if (first_io.empty()) first_io = io;
     has_other_ios |= io != first_io;
+    members_finish = settings.members_finish;
 }
 
-int64_t Process::counted_step() const {
+void Process::note_file(bool opens) {
+    open_files += opens ? 1 : -1;
+    hr_note_rest(out, !open_files);
+}
+
+int64_t Process::counted_step(const Settings &settings) const {
     const std::string fix = "Set the parameter `step` to the variable that holds the simulation's step: ";
     if (has_other_ios) throw Mistake(fix + "several IOs use the plugin, and nothing else tells their steps apart.");
     if (hr_holds_steps_out(out))
         throw Mistake(fix + "the run holds steps out, and a restart would count other steps as those.");
+    if (longest_span(settings) && !settings.may_count)
+        throw Mistake(fix + "a pair must not span a rewind. If the simulation never goes back, set it to @count.");
     return static_cast<int64_t>(steps);
 }
 
@@ -177,15 +191,14 @@ void Process::check_order(const Frame &frame, int64_t step, bool has_boxes) {
 }
 
 void Process::put(const Frame &frame, int64_t step) {
-    follow(frame.settings, step);
+    follow(frame, step);
     note_attributes(frame);
     // All the gathering comes first, since the puts may use all the time that is left.
     std::vector<std::vector<Box>> boxes;
-    bool is_again = false;
     for (const Kind &kind : frame.settings.kinds)
         for_kind(kind, step, [&] {
             boxes.push_back(intakes[kind.name].boxes(kind, frame, hr_rank_in_member(out)));
-            is_again |= intakes[kind.name].is_again(kind, frame, boxes.back());
+            intakes[kind.name].join_history(kind, frame, boxes.back());
             if (boxes.back().empty()) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
             auto [first, is_new] = declared.try_emplace(kind.name, kind);
@@ -195,10 +208,6 @@ void Process::put(const Frame &frame, int64_t step) {
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
-    for (size_t at = 0; at < boxes.size(); at++) {
-        const Kind &kind = frame.settings.kinds[at];
-        intakes[kind.name].join_history(kind, frame, boxes[at], is_again);
-    }
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
     double allowed_s = gathering_allowance_s(frame.settings);

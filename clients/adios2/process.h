@@ -5,7 +5,8 @@
 // finished if the exit status is 0, and otherwise as aborted. An engine may be used that late, so nothing
 // static in the plugin may have a destructor.
 //
-// But a driver may run one member after another. An engine that opens for another member begins a new rank.
+// But a driver may run one member after another. An engine that opens for another member begins a new rank,
+// and nothing shows how the last one ended.
 #pragma once
 #include <mutex>
 
@@ -30,7 +31,7 @@ class Process {
 
     std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
 
-    // If the environment names another member or run now, it finishes this rank and forgets it, and returns true.
+    // If the environment names another member or run now, it closes this rank and forgets it, and returns true.
     bool heed_environment();
     size_t earlier_ranks = 0;
 
@@ -45,20 +46,23 @@ class Process {
     double gathering_allowance_s(const Settings &settings) const;
 
     // The step for an IO that names none: `steps`. It is a Mistake where that count would mislead.
-    int64_t counted_step() const;
+    int64_t counted_step(const Settings &settings) const;
     void note_io(const std::string &name, const Settings &settings); // as each engine opens
+    void note_file(bool opens);                                      // or closes
 
     void put(const Frame &frame, int64_t step);
     void put_nothing(const Frame &frame, int64_t step);  // in place of `put`, if the step has no array
     void note_attributes(const Frame &frame);            // likewise
 
   private:
-    void follow(const Settings &settings, int64_t step);
+    void follow(const Frame &frame, int64_t step);
     void check_order(const Frame &frame, int64_t step, bool has_boxes);
 
     headrace *out = nullptr;
     std::map<std::string, std::string> opened_for; // the variables that name its run and member
     bool gave_up = false;
+    bool members_finish = false; // as the latest engine's settings say
+    int64_t open_files = 0;
     std::map<std::string, Intake> intakes;
     std::map<std::string, Kind> declared;
     int64_t reserved_mb = 0, latest_step = -1;

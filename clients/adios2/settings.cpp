@@ -41,6 +41,13 @@ struct Parameter {
         return true;
     }
 
+    Repeat repeat() const {
+        if (stripped(text) == "attempt") return Repeat::attempt;
+        if (stripped(text) == "part") return Repeat::part;
+        if (stripped(text) != "by_io") refuse("attempt, part or by_io");
+        return Repeat::by_io;
+    }
+
     Numbers numbers(int64_t least) const {
         Numbers numbers;
         for (const std::string &item : names()) {
@@ -148,6 +155,8 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
         Parameter given{key, text};
         size_t dot = key.rfind('.');
         if (key == "step") step = given.name();
+        else if (key == "repeated_step") repeated_step = given.repeat();
+        else if (key == "members_finish") members_finish = given.one(given.flags());
         else if (key == "reserve_mb") reserve_mb = given.one(given.numbers(0));
         else if (key == "keep_flushed") keep_flushed = given.one(given.flags());
         else if (starts_with(key, KINDS) && dot > KINDS.size())
@@ -156,6 +165,7 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
         // a dot.
         else if (dot != key.npos) throw Mistake("Write the parameter " + key + " as kinds.NAME.WORD.");
     }
+    if ((may_count = step == "@count")) step.clear();
     if (by_name.empty()) throw Mistake("Say what to take, with a parameter such as kinds.fields.take.");
     for (auto &[name, kind] : by_name) {
         kind.name = name;

@@ -27,9 +27,20 @@ struct Kind {
 
 bool is_under(const std::string &array, const std::string &wanted);
 
+// What it means if a step's number comes again, in a later ADIOS2 step or in another IO.
+enum class Repeat {
+    untold,  // an IO that brings a paired kind again begins another attempt. Anything else is a mistake.
+    attempt, // always another attempt
+    part,    // never: each adds to the step
+    by_io,   // another attempt if it is the same IO, and else a further part
+};
+
 struct Settings {
     std::vector<Kind> kinds;
-    std::string step; // the variable that holds the simulation's step
+    std::string step; // the variable that holds the simulation's step, or empty to count
+    Repeat repeated_step = Repeat::untold;
+    bool members_finish = false; // a driver goes on to another member only once this one has ended well
+    bool may_count = false;      // the user's word that the program never goes back
     int64_t reserve_mb = 0;
     bool keep_flushed = false; // the program returns to openPMD iterations, so none ends before its step
 

@@ -3,8 +3,8 @@ module headrace_binding
     use, intrinsic :: iso_c_binding
     implicit none
 
-    integer(c_int), parameter :: abi = 6, finished = 1, aborted = 2, repeat_edge = 1, whole_axis = 2
-    integer, parameter :: max_axes = 8, any_rank = -1, any_member = -1
+    integer(c_int), parameter :: abi = 6, finished = 1, aborted = 2, repeat_edge = 1, whole_axis = 2, unplaced_axis = 3
+    integer, parameter :: max_axes = 8, any_rank = -1, any_member = -1, no_part = -1
     integer, parameter :: HEADRACE_OK = 0, HEADRACE_BAD_ARGUMENT = 1, HEADRACE_BAD_RUN = 2, &
                           HEADRACE_WRONG_VERSION = 3, HEADRACE_NOT_OPEN = 4, HEADRACE_NO_RESOURCES = 5
 
@@ -56,11 +56,11 @@ module headrace_binding
             type(c_declaration), intent(in) :: declaration
         end function
 
-        integer(c_int) function c_put(out, step, kind, origin, origin_axes, fields, field_count, receipt) &
-            bind(c, name="headrace_put_at")
+        integer(c_int) function c_put(out, step, kind, part, origin, origin_axes, fields, field_count, receipt) &
+            bind(c, name="headrace_put_part")
             import :: c_field, c_int, c_int64_t, c_ptr, headrace_receipt
             type(c_ptr), value :: out
-            integer(c_int64_t), value :: step
+            integer(c_int64_t), value :: step, part
             type(c_ptr), value :: kind, origin
             type(c_field), intent(in) :: fields(*)
             integer(c_int), value :: origin_axes, field_count

@@ -139,8 +139,11 @@ contains
         if (present(halo)) call reverse(int(halo, c_int64_t), declared%halo)
         if (present(ghosts)) call reverse(int(ghosts, c_int64_t), declared%ghosts)
         if (present(periodic)) call reverse(merge(1_c_int64_t, 0_c_int64_t, periodic), declared%periodic)
+        if (.not. present(origin)) then
+            where (declared%periodic /= 0 .and. declared%halo > declared%ghosts) declared%periodic = unplaced_axis
+        end if
         if (present(whole)) then
-            if (whole) declared%periodic = whole_axis*declared%periodic
+            if (whole) declared%periodic = merge(whole_axis, 0, declared%periodic /= 0)
         end if
         if (present(origin)) then
             fits = fits .and. size(origin) == cut
@@ -206,6 +209,7 @@ contains
     !> Each field is a name and then its array, or a single number. The arrays may be reused once this returns.
     !>
     !> `origin`, of integers of 4 or 8 bytes, places this put alone, as one of several boxes.
+    !> `part` numbers a step's puts of a paired kind, from 0 or 1. One that comes again says that the step is done again.
     !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
     !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
@@ -218,7 +222,7 @@ contains
                           name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
                           name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
-                          receipt, stat, errmsg, empty, complex_arrays)
+                          receipt, stat, errmsg, empty, complex_arrays, part)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -230,7 +234,7 @@ contains
             array30, array31, array32
         character(*), intent(in), optional :: kind
         type(*), intent(in), optional, target :: origin(..)
-        integer, intent(in), optional :: component_axes(:), ragged(:), complex_arrays
+        integer, intent(in), optional :: component_axes(:), ragged(:), complex_arrays, part
         integer(c_int64_t), intent(in), optional, contiguous, target :: offsets(:)
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
@@ -242,6 +246,7 @@ contains
         integer(c_int64_t), target :: reversed(max_axes)
         type(c_ptr) :: named, placed
         integer(c_int) :: origin_axes
+        integer(c_int64_t) :: its_part
         character(:), pointer :: message  ! absent, unless it is associated
         message => null()
         if (present(errmsg)) then
@@ -287,6 +292,8 @@ contains
         call add_offsets(list, offsets, ragged)
         call check_complex(list, complex_arrays)
         if (present(component_axes)) call check_unmoved(list, component_axes, has_axes(self, kind))
+        its_part = no_part
+        if (present(part)) its_part = part
         origin_axes = 0
         named = c_null_ptr
         placed = c_null_ptr
@@ -303,8 +310,8 @@ contains
         else if (is_in_doubt(list, empty)) then
             call refuse_in_doubt(self, stat, message)
         else
-            call report(self, c_put(self%handle, wide(step), named, placed, origin_axes, list%fields, list%count, got), &
-                        stat, message)
+            call report(self, c_put(self%handle, wide(step), named, its_part, placed, origin_axes, list%fields, &
+                                    list%count, got), stat, message)
         end if
         if (present(receipt)) receipt = got
     end subroutine

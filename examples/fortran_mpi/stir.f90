@@ -29,7 +29,8 @@ program stir
     call out%open(rank=rank)
     call out%reserve(4*3*(size(n) + size(u)))
     call out%declare("fields", tile=[16, 16], halo=[2], ghosts=[0, ghosts], periodic=[.true., .false.], &
-                     origin=[0, rank*ny], target_after=put_every, attributes='{"u": {"unit": "cells per step"}}')
+                     whole=.true., origin=[0, rank*ny], target_after=put_every, &
+                     attributes='{"u": {"unit": "cells per step"}}')
     kept = 0
     do step = 0, steps
         call exchange_ghosts()

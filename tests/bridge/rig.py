@@ -9,6 +9,7 @@ from os import environ
 import numpy as np
 
 import headrace
+from headrace.transport.gate import KEY_VARIABLE, guarded_environment
 from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S
 
@@ -34,10 +35,14 @@ class Rig(ExitStack):
         super().__init__()
         self.root, self.directory, self.notes = directory, directory / "run", Notes(directory / "notes")
 
-    def start(self, argv, **options):
-        process = self.enter_context(subprocess.Popen(argv, env=environ | ENV, text=True, **options))
+    def start(self, argv, env=environ, **options):
+        process = self.enter_context(subprocess.Popen(argv, env=env | ENV, text=True, **options))
         self.callback(process.kill)
         return process
+
+    def start_writer(self, argv, **options):
+        """Behind the gate, though its run may not exist yet. On loopback any key will do."""
+        return self.start(argv, guarded_environment() | {KEY_VARIABLE: 64 * "7"}, **options)
 
     def writer(self, format="adios", stream="stream", through=(), **parameters):
         """`format` is "adios", or one of openPMD's encodings."""
@@ -47,10 +52,11 @@ class Rig(ExitStack):
             module, name = "tests.bridge.openpmd_writer", f"{name}.sst"
             options = {"iteration_encoding": format, "adios2": {"engine": {"parameters": options}}}
         argv = [*through, sys.executable, "-m", module, name, json.dumps(options)]
-        return Writer(self.start(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        return Writer(self.start_writer(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
 
-    def bridge(self, kinds, stream="stream"):
-        """Its command."""
+    def bridge(self, kinds, stream="stream", may_block_writer=True):
+        """Its command. openPMD-api's wheel has an ADIOS2 inside it, which the gate cannot reach."""
+        kinds = f"may_block_writer = {json.dumps(may_block_writer)}\n{kinds}"
         file = self.root / f"{stream}.toml"
         file.write_text(
             "\n".join([kinds, "[sst]", *(f'{key} = "{value}"' for key, value in LOOPBACK.items())])

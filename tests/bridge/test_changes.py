@@ -67,7 +67,7 @@ main()
 def series(rig, iterations, access="create_linear", encoding="variable_based", new_steps=0, order="C"):
     options = {"iteration_encoding": encoding, "adios2": {"engine": {"parameters": LOOPBACK}}}
     arguments = [str(rig.root / "stream.sst"), access, json.dumps(options), json.dumps(iterations)]
-    rig.start([sys.executable, "-c", SERIES, *arguments, str(new_steps), order])
+    rig.start_writer([sys.executable, "-c", SERIES, *arguments, str(new_steps), order])
 
 
 def discarding(rig, kinds):
@@ -133,7 +133,9 @@ def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
 
 def test_local_blocks_arrive_with_the_older_marshalling(rig):
     writer, parameters = PLAIN.replace("[1, 4], [0, 0]", "[], []"), LOOPBACK | {"MarshalMethod": "BP"}
-    rig.start([sys.executable, "-c", writer, str(rig.root / "stream"), json.dumps(parameters), "[[0, 7]]"])
+    rig.start_writer(
+        [sys.executable, "-c", writer, str(rig.root / "stream"), json.dumps(parameters), "[[0, 7]]"]
+    )
     rig.finish(rig.launch(rig.bridge("[kinds.k]\ntake = ['u']")))
     assert [sample.fields["u"].tolist() for sample in rig.samples("k")] == [[7] * 4]
 
@@ -141,7 +143,9 @@ def test_local_blocks_arrive_with_the_older_marshalling(rig):
 @pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])
 def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig, vouched):
     steps = [(0, 0), (10, 1), (20, 2), (10, 101), (20, 102), (30, 103)]
-    rig.start([sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))])
+    rig.start_writer(
+        [sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))]
+    )
     kinds = """step = 'cycle'
         kinds.mesh = {take = ['u'], tile = [1, 4], target_after = 10}
         kinds.particles = {take = ['u', 'id'], match = 'id', target_after = 10}"""
@@ -157,7 +161,9 @@ def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig, vouched):
     ],
 )
 def test_a_gap_that_fits_the_pace_is_bridged_only_on_the_users_word(rig, vouched, steps, paired):
-    rig.start([sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))])
+    rig.start_writer(
+        [sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))]
+    )
     kinds = f"{vouched}\nstep = 'cycle'\nkinds.mesh = {{take = ['u'], tile = [1, 4], target_after = 30}}"
     rig.finish(rig.launch(discarding(rig, kinds)))
     assert pairs(rig, "mesh", "u") == paired

@@ -30,6 +30,7 @@ from tests.bridge.test_changes import PLAIN
 from tests.bridge.test_skips import NEVER_WAIT, freeze
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
+UNGUARDED = ["env", "-u", "LD_PRELOAD"]
 KINDS = "[kinds.k]\ntake = ['phi']"
 LAUNCHER = """
 import os, sys
@@ -48,10 +49,10 @@ for lines in inputs:
 """
 
 
-def alone(rig, kinds=KINDS):
+def alone(rig, kinds=KINDS, **told):
     """A bridge's command, in a run of which nothing else is up."""
     subprocess.run([*HEADRACE, "init", rig.directory], check=True, capture_output=True)
-    return [*rig.bridge(kinds), "--run", str(rig.directory)]
+    return [*rig.bridge(kinds, **told), "--run", str(rig.directory)]
 
 
 def has_called(writer):
@@ -68,7 +69,10 @@ def is_there(process):
 @pytest.mark.parametrize(
     ("how", "wrapped"), [("close", False), ("close", True), ("end", False), ("die", False), ("die", True)]
 )
-def test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer(rig, caplog, how, wrapped):
+def test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer(
+    rig, caplog, monkeypatch, how, wrapped
+):
+    monkeypatch.setenv("HEADRACE_OPEN_PORTS", "1")  # or the gate would save the writer
     writer, command, log = rig.writer(**NEVER_WAIT), alone(rig), rig.root / "rank-0.log"
     writer.write()
     command = ["sh", "-c", f"{shlex.join(command)}; exit"] if wrapped else command
@@ -131,7 +135,9 @@ def has_unread_bytes(process):
 
 def test_a_stream_in_ffs_is_refused_and_its_writer_goes_on(rig):
     parameters = json.dumps(LOOPBACK | {"MarshalMethod": "FFS"})
-    writer = rig.start([sys.executable, "-c", PLAIN, rig.root / "stream", parameters, "[[0, 1], [1, 1]]"])
+    writer = rig.start_writer(
+        [sys.executable, "-c", PLAIN, rig.root / "stream", parameters, "[[0, 1], [1, 1]]"]
+    )
     bridge = rig.start(alone(rig, "[kinds.k]"), stderr=subprocess.PIPE)
     assert "default MarshalMethod" in bridge.stderr.read()
     assert (bridge.wait(PATIENCE_S), writer.wait(PATIENCE_S)) == (2, 0)
@@ -149,6 +155,35 @@ def test_silence_ends_a_bridge_whose_writer_freezes_before_it_answers(rig):
     time.sleep(0.5)  # past the first exchange, which SST itself times
     freeze(writer.process)
     assert bridge.wait(PATIENCE_S) == -signal.SIGALRM
+
+
+def test_but_it_never_takes_a_bridge_from_a_writer_that_would_crash(rig, monkeypatch):
+    monkeypatch.setenv("HEADRACE_OPEN_PORTS", "1")
+    writer = rig.writer(**NEVER_WAIT)
+    writer.write()
+    bridge = rig.start(alone(rig, f"silence_s = 0.5\n{KINDS}"), stderr=subprocess.PIPE)
+    assert any("Waiting for the writer" in line for line in bridge.stderr)  # long after `silence_s`
+    writer.write(3)
+    writer.close()
+
+
+@pytest.mark.parametrize(
+    ("how", "words"),
+    [({"through": UNGUARDED}, "`headrace guard`"), ({"format": "variable_based"}, "may_block_writer = true")],
+)
+def test_a_writer_that_the_gate_does_not_protect_is_refused_and_goes_on(rig, how, words):
+    writer = rig.writer(**how, **NEVER_WAIT)
+    writer.write()
+    bridge = rig.start(alone(rig, may_block_writer="through" in how), stderr=subprocess.PIPE)
+    assert bridge.wait(PATIENCE_S) == 2 and words in bridge.stderr.read()
+    writer.write()
+    writer.close()
+
+
+def test_a_bridge_that_is_given_a_file_says_that_it_waits_for_a_stream(rig):
+    (rig.root / "data.h5").touch()
+    bridge = rig.start(alone(rig, stream="data.h5"), stderr=subprocess.PIPE)
+    assert f"reads no file, such as {rig.root}/data.h5" in bridge.stderr.readline()
 
 
 def test_a_bridge_that_cannot_read_its_writers_answer_says_so_and_ends(rig):

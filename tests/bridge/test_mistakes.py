@@ -19,6 +19,7 @@ CASES = [
     ("adios", [""], GOOD + "[kinds.bad]\ntake = ['xv']\ntile = [2, 2]", "blocks of one size"),
     ("adios", [""], GOOD + "[kinds.bad]\ntake = ['title']", "has the type 'string'"),
     ("adios", [""], GOOD + "[kinds.bad]\ntake = ['kind']", "Use `rename`"),
+    ("adios", [""], GOOD + "tile = [4, 4]\ntarget_after = 1", 'set it to "@count"'),
     ("adios", [""], "step = 'phi'\n" + GOOD, "one integer from 0 on, not 'phi'"),
     ("adios", ["openPMD 1.1.0"], GOOD, "openPMD-api 0.15 or later"),
     ("adios", ["openPMD 3.0.0 snapshot"], GOOD, "follows openPMD 3.0.0"),

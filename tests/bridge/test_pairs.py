@@ -32,7 +32,9 @@ PAIRS = "[kinds.k]\ntile = [4, 4]\ntarget_after = 1"
 
 def write(rig, steps, stream="stream", bridges=1):
     parameters = LOOPBACK | {"RendezvousReaderCount": str(bridges)}
-    rig.start([sys.executable, "-c", WRITER, str(rig.root / stream), *map(json.dumps, (parameters, steps))])
+    rig.start_writer(
+        [sys.executable, "-c", WRITER, str(rig.root / stream), *map(json.dumps, (parameters, steps))]
+    )
 
 
 def pairs(rig):

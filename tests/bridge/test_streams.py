@@ -13,9 +13,11 @@ from headrace import HeadraceError
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.columns import parse_attributes
 from headrace.core.stored.records import RankClosed
+from headrace.launch.rundir import create_run
 from tests.bridge.rig import LOOPBACK
+from tests.bridge.test_harm import KINDS, alone, with_writer
 from tests.producer.rig import World
-from tests.system.rig import ENV
+from tests.system.rig import ENV, PATIENCE_S
 
 TWO_PHASES = """
 import json, sys
@@ -91,13 +93,14 @@ for phase, bridge in np.ndindex(2, 2):
     io.set_parameters(json.loads(sys.argv[2]))
     with adios2.Stream(io, f"{sys.argv[1]}{bridge}", "w") as stream:
         stream.begin_step()
+        stream.write("cycle", np.array(phase))
         stream.write("u", np.array([[phase, bridge]]), [1, 2], [0, 0], [1, 2])
         stream.end_step()
 """
 
 
 @pytest.mark.parametrize("shares_directory", [True, False])
-def test_bridges_with_a_stream_each_follow_their_one_writer_and_count_on(rig, shares_directory):
+def test_bridges_with_a_stream_each_follow_their_one_writer(rig, shares_directory):
     def wrap(name, argv):
         if name != "rank-1" or shares_directory:
             return argv
@@ -107,11 +110,30 @@ def test_bridges_with_a_stream_each_follow_their_one_writer_and_count_on(rig, sh
         return [*argv, "--run", str(apart)]
 
     writer = [sys.executable, "-c", STREAM_EACH, str(rig.root / "stream"), json.dumps(LOOPBACK)]
-    command = [*rig.bridge("[kinds.k]", "stream{rank}"), "--writer", shlex.join(writer)]
+    command = [*rig.bridge("step = 'cycle'\n[kinds.k]", "stream{rank}"), "--writer", shlex.join(writer)]
     ledger = rig.finish(rig.launch(command, ranks=2, wrap=wrap))
     assert [*ledger.endings().values()] == ["finished"] * 2
     got = sorted((sample.step, *sample.fields["u"]) for sample in rig.samples("k"))
     assert got == [(phase, phase, rank) for phase in range(2) for rank in range(2)]
+
+
+def test_a_bridge_does_not_count_the_steps_of_a_stream_that_nobody_else_reads(rig):
+    """Were it restarted, it could not know how many streams it had missed."""
+    command = alone(rig, "[kinds.k]", stream="stream{rank}")
+    source = STREAM_EACH.replace("np.ndindex(2, 2)", "[(1, 1)]")
+    rig.start_writer([sys.executable, "-c", source, rig.root / "stream", json.dumps(LOOPBACK)])
+    second = rig.start([*command, "--writer=true", "--rank=1"], stderr=subprocess.PIPE)
+    assert second.wait(PATIENCE_S) == 2 and "how many steps earlier streams had" in second.stderr.read()
+
+
+@pytest.mark.parametrize("same_member", ["false", "true"])
+def test_in_an_ensemble_a_stream_that_is_opened_again_may_be_another_members(rig, same_member):
+    rig.directory.mkdir(0o700)
+    create_run(rig.directory, {"simulation": {"ranks_per_member": 1}})
+    command = with_writer(rig, "\n", "\n", kinds=f"same_member = {same_member}\n{KINDS}")
+    bridge = rig.start([*command, "--run", rig.directory], stderr=subprocess.PIPE)
+    code = bridge.wait(PATIENCE_S)
+    assert code == 0 if same_member == "true" else code == 2 and "same_member" in bridge.stderr.read()
 
 
 @pytest.fixture
@@ -134,13 +156,14 @@ def test_a_bridge_that_has_missed_a_whole_stream_has_not_finished(bridges):
         other.has_finished()
 
 
-def test_a_bridge_learns_how_many_steps_came_before_its_stream(bridges):
+def test_a_bridge_learns_how_many_steps_came_before_its_stream(bridges, monkeypatch):
+    monkeypatch.setattr("headrace.bridge.writer_news.READ_AGAIN_S", 0)
     first, other = bridges
     first.closed(5)
     first.joined(8)
     first.closed(9)
     first.tell()
-    assert [other.steps_before(stream) for stream in (7, 8, 9)] == [0, 5, 9]
+    assert [other.steps_before(stream) for stream in (7, 8, 9)] == [0, 5, None]
 
 
 def test_a_first_bridge_that_is_silent_is_not_waited_for_for_ever(bridges, monkeypatch):

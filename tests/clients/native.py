@@ -17,6 +17,7 @@ from headrace import HeadraceError, Ragged
 ABI, BAD_ARGUMENT, FINISHED, ABORTED, WHOLE = 6, 1, 1, 2, 2
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c.c_int64 * 8
+UNPLACED = 3
 
 
 def words(*names):
@@ -102,21 +103,25 @@ class NativeProducer:
         declared.origin = Axes(*np.atleast_1d(origin or 0))
         for name, value in per_axis.items():
             setattr(declared, name, Axes(*map(int, value if np.ndim(value) else [value] * (len(tile) or 1))))
-        if whole:
-            declared.periodic = Axes(*(WHOLE * flag for flag in declared.periodic))
+        word = WHOLE if whole else UNPLACED if origin is None else 1
+        declared.periodic = Axes(*(word * flag for flag in declared.periodic))
         if attributes is not None:
             declared.attributes = (
                 attributes if isinstance(attributes, bytes) else json.dumps(attributes).encode()
             )
         self._check(self.library.headrace_declare(self.handle, text(kind), c.byref(declared)))
 
-    def put(self, step, kind=None, origin=None, **values):
+    def put(self, step, kind=None, origin=None, part=None, **values):
         alive, receipt = [], Receipt()
         fields = (Field * len(values))(*(_field(name, value, alive) for name, value in values.items()))
         step = c.c_int64(operator.index(step))
         rest = fields, len(fields), c.byref(receipt)
         began = time.thread_time()
-        if origin is None:
+        if part is not None:
+            where = (None, 0) if origin is None else (Axes(*np.atleast_1d(origin)), np.size(origin))
+            which = step, text(kind), c.c_int64(part)
+            self._check(self.library.headrace_put_part(self.handle, *which, *where, *rest))
+        elif origin is None:
             self._check(self.library.headrace_put(self.handle, step, text(kind), *rest))
         else:
             where = Axes(*np.atleast_1d(origin)), np.size(origin)

@@ -129,7 +129,7 @@ def test_a_far_reader_gets_in_with_or_without_a_gate_and_a_stranger_only_without
 def test_a_bridge_fails_once_its_writers_machine_has_vanished(tmp_path, machines):
     create_run(tmp_path, {})
     (tmp_path / "bridge.toml").write_text('wait_s = 5\n[kinds.k]\n[sst]\nNetworkInterface = "wire"')
-    assert machines(1, sys.executable, "-c", SST + WRITER).stdout.readline()
+    assert machines(1, *GUARD, sys.executable, "-c", SST + WRITER).stdout.readline()
     bridge = machines(2, *HEADRACE, "bridge", "sim", "bridge.toml", "--run", ".")
     until(lambda: any(tmp_path.glob("*.progress")))
     assert not machines(1, "ip", "address", "flush", "dev", "wire").wait()

@@ -124,9 +124,10 @@ def test_a_particle_is_found_in_whichever_box_it_has_moved_to(seed):
     for step in range(5):
         ids = random.choice(70, 60, replace=seed % 4 == 0)
         steps.append({"id": ids, "x": random.random((60, 2))})
-        for rows in np.split(np.arange(60), np.sort(random.integers(0, 61, random.integers(5)))):
+        ends = np.sort(random.integers(0, 61, random.integers(5)))
+        for part, rows in enumerate(np.split(np.arange(60), ends)):
             box = {name: values[rows] for name, values in steps[-1].items()}
-            puts.append((box, bench.put(step, "k", **box)))
+            puts.append((box, bench.put(step, "k", part=part, **box)))
             if random.random() < 0.5:
                 bench.drain()
             if random.random() < 0.2:
@@ -150,7 +151,7 @@ def test_a_step_that_may_lack_a_box_is_no_target(later_rows, ending, reason):
     bench.declare("k", bunch=4, target_after=1, match="id")
     receipt = bench.put(0, "k", id=np.arange(8))
     bench.put(1, "k", id=np.arange(4))
-    bench.put(1, "k", id=4 + np.arange(later_rows))
+    bench.put(1, "k", part=1, id=4 + np.arange(later_rows))
     bench.rank.close(ending)
     bench.drain()
     assert bench.dropped(receipt) == {reason: 2}

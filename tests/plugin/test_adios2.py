@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import signal
 import sys
 
@@ -180,15 +181,40 @@ if sys.argv[2] == "mixed":
 """
 
 
-@pytest.mark.parametrize("how", ["in turn", "mixed"])
-def test_a_driver_runs_one_member_after_another_in_one_process(rig, how):
+@pytest.mark.parametrize(("how", "members_finish"), [("in turn", "true"), ("mixed", "false")])
+def test_a_driver_runs_one_member_after_another_in_one_process(rig, how, members_finish):
     running = rig.serve(2, ranks_per_member=1)
-    xml = rig.xml(0, output={"kinds.k.tile": "4", "kinds.k.target_after": "1"})
+    told = {"step": "@count", "members_finish": members_finish}
+    xml = rig.xml(0, output={"kinds.k.tile": "4", "kinds.k.target_after": "1"} | told)
     said = rig.rank(0, sys.executable, "-c", DRIVER, xml, how).close()
     assert ("Close each of a member's files" in said) == (how == "mixed")
     until(lambda: running.status()["samples"]["used"] == 4)
     headrace.stop(rig.directory)
     endings = [ending for _, ending in sorted(rig.finish(running).endings().items())]
-    assert endings == ["finished", "aborted" if how == "mixed" else "finished"]
+    assert endings == (["unknown", "aborted"] if how == "mixed" else ["finished", "finished"])
     pairs = sorted((s.rank, s.step, s.fields["T"][0], s.fields["target/T"][0]) for s in rig.samples("k"))
     assert pairs == [(0, 0, 0, 1), (0, 1, 1, 2), (1, 0, 10, 11), (1, 1, 11, 12)]
+
+
+LEAVING = """
+import os, sys, adios2, numpy as np
+adios = adios2.Adios(sys.argv[1])
+stream = adios2.Stream(adios.declare_io("output"), "out.bp", "w")
+stream.begin_step()
+stream.write("T", np.ones(4, "f4"), [4], [0], [4])
+stream.end_step()
+if sys.argv[2] == "unknown":
+    stream.close()
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("ending", ["unknown", "died"])
+def test_a_rank_that_leaves_unseen_has_died_only_if_it_had_a_file_open(rig, ending):
+    """A forked child of `multiprocessing` leaves so. The launcher has the status, which was 0."""
+    xml = rig.xml(0, output={"kinds.k.tile": "4"})
+    simulation = shlex.join([sys.executable, "-c", LEAVING, str(xml), ending])
+    training = f"{sys.executable} -m tests.bridge.training {rig.notes.directory}"
+    programs = ["--simulation", simulation, "--training", training]
+    run(*HEADRACE, "run", rig.directory, *programs, cwd=rig.root, env=os.environ | ENV | rig.variables)
+    assert list(headrace.Ledger.open(rig.directory).endings().values()) == [ending]

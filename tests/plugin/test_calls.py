@@ -9,6 +9,7 @@ from tests.clients.build import run
 from tests.system.rig import until
 
 ROW = {"kinds.k.tile": "1, 1024"}
+PAIRS = ROW | {"step": "n", "kinds.k.target_after": "1"}
 
 
 FREEZING = """
@@ -80,7 +81,7 @@ def test_a_local_block_is_paired_only_with_its_own_later_self(rig):
     puts = [[f"put a {rows} {at}" for at, rows in enumerate(step) if rows is not None] for step in steps]
     calls = " ".join(f"begin {' '.join(step)} end" for step in puts)
     pairs = [(0, 0, 0), (0, 1, 1), (0, 2, 2), (2, 1, 1), (2, 2, 2), (3, 2, 2)]
-    assert run_calls(rig, ROW | {"kinds.k.target_after": "1"}, calls) == pairs
+    assert run_calls(rig, PAIRS | {"step": "@count"}, calls) == pairs
 
 
 def test_an_array_with_a_memory_selection_may_be_reused_at_once(rig):
@@ -90,7 +91,7 @@ def test_an_array_with_a_memory_selection_may_be_reused_at_once(rig):
 
 def test_a_block_has_no_target_on_another_grid(rig):
     calls = " ".join(f"begin at a {size} 0 1 {size} end" for size in (2, 2, 4, 4))
-    assert run_calls(rig, ROW | {"kinds.k.target_after": "1"}, calls) == [(0, 2, 2), (2, 4, 4)]
+    assert run_calls(rig, PAIRS | {"step": "@count"}, calls) == [(0, 2, 2), (2, 4, 4)]
 
 
 def test_the_value_that_was_put_last_arrives(rig):
@@ -174,60 +175,81 @@ def run_ios(rig, ios, calls, closing=""):
     )
 
 
+def as_outputs(told, outputs):
+    """An output is an IO's name, a step and calls. Returns the IOs, their calls, and those to close them."""
+    outputs = [f"{one} ".split(" ", 2) for one in outputs]
+    other = {"kinds.other.take": "b", "kinds.other.tile": "1, 1024", "kinds.other.optional": "true"}
+    own = PAIRS | other | {"kinds.k.take": "a"} | ({"repeated_step": told} if told else {})
+    ios = {name: own for name, *_ in [*outputs, ["output"]]}
+    calls = [f"io {name} begin integer n {step} {puts} end" for name, step, puts in outputs]
+    return ios, " ".join(calls), " close ".join(f"io {name}" for name in ios)
+
+
+def pairs_of(rig, told, outputs):
+    run_ios(rig, *as_outputs(told, outputs))
+    return sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k"))
+
+
 @pytest.mark.parametrize(
-    ("outputs", "pairs"),
+    ("told", "outputs", "pairs"),
     [
-        ("a0 b10 a1 b11 a2 b12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
-        ("a0 b10 c1 d11 e2 f12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
-        ("a0 b10 a1 b11 a21 b31 a22 b32", [(0, 1), (10, 11), (21, 22), (31, 32)]),
-        ("a0 b1 c21 d22", [(0, 1), (21, 22)]),
-        ("a0 b10 b11 b12", [(11, 12)]),
-        ("a0 a1 b11 a2 b12", [(0, 1), (1, 2), (11, 12)]),
-        ("a0 a1 b12 a2 b13 a3", [(0, 1), (2, 3), (12, 13)]),
+        ("by_io", "a0 b10 a1 b11 a2 b12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
+        ("part", "a0 b10 c1 d11 e2 f12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
+        ("part", "a0 a10 a1 a11", [(0, 1), (10, 11)]),
+        ("part", "a0 b1 c2 d12 e3 f13", [(0, 1), (1, 2), (2, 3), (12, 13)]),
+        ("by_io", "a0 b10 a1 b11 a21 b31 a22 b32", [(0, 1), (10, 11), (21, 22), (31, 32)]),
+        ("attempt", "a0 b1 c21 d22", [(0, 1), (21, 22)]),
+        ("by_io", "a0 b10 b11 b12", [(11, 12)]),
+        ("by_io", "a0 a1 b11 a2 b12", [(0, 1), (1, 2), (11, 12)]),
+        ("by_io", "a0 a1 b12 a2 b13 a3", [(0, 1), (2, 3), (12, 13)]),
     ],
 )
-def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, outputs, pairs):
+def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, told, outputs, pairs):
     """An output is an IO's name and a value, whose last digit is the step."""
-    ios = dict.fromkeys(["output", *"abcdef"], ROW | {"step": "n", "kinds.k.target_after": "1"})
-    calls = [f"io {one[0]} begin integer n {one[-1]} put a 1 {one[1:]} end" for one in outputs.split()]
-    closing = [f"io {name} close" for name in "abcdef" if name in outputs]
-    run_ios(rig, ios, " ".join(calls), " ".join([*closing, "io output"]))
-    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+    assert pairs_of(rig, told, [f"{one[0]} {one[-1]} put a 1 {one[1:]}" for one in outputs.split()]) == pairs
 
 
 @pytest.mark.parametrize(
-    ("outputs", "pairs"),
+    ("told", "outputs", "pairs"),
     [
-        (["a 0 at a 9 0 1 0", "a 0 at a 9 1 1 20", "a 1 at a 9 0 1 21 at a 9 1 1 21"], [(20, 21)]),
-        (["f1 0 put a 1 0", "f2 0 put a 1 20", "f3 1 put a 1 21", "f4 2 put a 1 22"], [(21, 22)]),
-        (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 21", "a 2 put a 1 22"], [(21, 22)]),
-        (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 1", "a 1 ", "a 2 put a 1 2"], [(1, 2)]),
-        (["a 0 put a 1 0", "a 0 scalar energy 5", "a 1 put a 1 1"], [(0, 1)]),
+        ("", ["a 0 at a 9 0 1 0", "a 0 at a 9 1 1 20", "a 1 at a 9 0 1 21 at a 9 1 1 21"], [(20, 21)]),
+        ("attempt", ["f1 0 put a 1 0", "f2 0 put a 1 20", "f3 1 put a 1 21"], [(20, 21)]),
+        ("attempt", ["a 0 put a 1 0", "a 0", "a 1 put a 1 21", "a 2 put a 1 22"], [(21, 22)]),
+        ("by_io", ["a 0 put a 1 0", "b 0", "b 0", "a 1 put a 1 21", "a 2 put a 1 22"], [(21, 22)]),
+        (
+            "part",
+            ["a 0 put a 1 0", "a 0", "a 1 put a 1 1", "a 1 put b 1 9", "a 2 put a 1 2"],
+            [(0, 1), (1, 2)],
+        ),
+        ("", ["a 0 put b 1 9", "a 0 put a 1 0", "b 1", "a 1 put a 1 1"], [(0, 1)]),
     ],
     ids=[
         "in another place",
         "the first, with an IO for each file",
         "with nothing",
-        "or is only a habit",
-        "or a summary",
+        "in an IO of which this rank has nothing",
+        "or is only a further frame",
+        "or had nothing of the kind before",
     ],
 )
-def test_a_step_that_is_done_again_leaves_the_first_attempt_no_target(rig, outputs, pairs):
-    """An output is an IO's name, a step and calls."""
-    outputs = [one.split(" ", 2) for one in outputs]
-    ios = {name: ROW | {"step": "n", "kinds.k.target_after": "1"} for name, *_ in [*outputs, ["output"]]}
-    calls = [f"io {name} begin integer n {step} {puts} end" for name, step, puts in outputs]
-    run_ios(rig, ios, " ".join(calls), " close ".join(f"io {name}" for name in ios))
-    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+def test_a_step_that_is_done_again_leaves_the_first_attempt_no_target(rig, told, outputs, pairs):
+    assert pairs_of(rig, told, outputs) == pairs
 
 
-@pytest.mark.parametrize(("first", "pairs"), [("put b 1 0", [(21, 22)]), ("", [(0, 21), (21, 22)])])
-def test_an_io_that_comes_again_with_nothing_begins_an_attempt_if_all_its_kinds_have_come(rig, first, pairs):
-    own = {"step": "n", "kinds.k.take": "a", "kinds.k.target_after": "1"}
-    other = {"kinds.other.take": "b", "kinds.other.tile": "1, 1024", "kinds.other.optional": "true"}
-    outputs = [f"0 put a 1 0 {first}", "0", "1 put a 1 21", "2 put a 1 22"]
-    run_ios(rig, {"output": ROW | own | other}, " ".join(f"begin integer n {one} end" for one in outputs), "")
-    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+@pytest.mark.parametrize(
+    ("told", "again"),
+    [
+        *[("", again) for again in ("a 0", "a 0 put b 1 0", "new 0", "new 0 at a 9 1 1 0")],
+        ("part", "a 0 at a 9 0 1 0"),
+    ],
+)
+def test_a_step_that_comes_again_is_never_guessed_at(rig, told, again):
+    ios, calls, closing = as_outputs(told, ["a 0 at a 9 0 1 0", again])
+    assert "`repeated_step`" in refusal(rig, ios.pop("output"), f"{calls} {closing}", **ios)
+
+
+def test_pairs_are_not_made_of_counted_steps_unasked(rig):
+    assert "set it to @count" in refusal(rig, ROW | {"kinds.k.target_after": "1"}, "begin put a 1 0 end")
 
 
 def test_a_scalar_holds_in_the_kinds_other_ios_unless_they_write_their_own(rig):

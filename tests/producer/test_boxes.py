@@ -73,9 +73,9 @@ def test_boxes_of_particles_are_paired_once_the_later_step_is_over(world):
     world.feeder()
     out = world.producer()
     out.declare("ions", bunch=2, target_after=1, match="id")
-    receipts = [out.put(0, kind="ions", **box, charge=np.int8(2)) for box in now]
-    for box in later:
-        out.put(1, kind="ions", **box, charge=np.int8(3))
+    receipts = [out.put(0, kind="ions", part=at, **box, charge=np.int8(2)) for at, box in enumerate(now)]
+    for at, box in enumerate(later):
+        out.put(1, kind="ions", part=at, **box, charge=np.int8(3))
     out.put(2, kind="ions", **later[0], charge=np.int8(4))
     world.until(lambda: all(receipt.staged for receipt in receipts))
     for receipt, *steps in zip(receipts, now, later, strict=True):

@@ -150,14 +150,16 @@ def test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows(world):
 
 def test_a_halo_wraps_round_no_part_of_an_axis(world):
     out, mesh, how = world.producer(), np.ones((6, 6)), {"tile": (2, 2), "halo": 1, "periodic": True}
-    with pytest.raises(ValueError, match=r"split among ranks.*`origin` there is 32"):
-        out.declare("rank", origin=(32, 0), **how)
     out.declare("boxes", **how)
-    with pytest.raises(ValueError, match=r"split among ranks.*`origin` there is -6"):
-        out.put(0, "boxes", origin=(0, -6), u=mesh)
+    assert out.put(0, "boxes", u=mesh).kept
+    for origin in (32, 0), (0, -6), (0, 0):
+        with pytest.raises(ValueError, match=r"split among ranks.*it has an `origin`"):
+            out.declare("rank", origin=origin, **how)
+        with pytest.raises(ValueError, match=r"split among ranks.*it has an `origin`"):
+            out.put(0, "boxes", origin=origin, u=mesh)
     for kind, more in {
-        "ghosts": {"ghosts": (1, 0)},
-        "flat": {"halo": (0, 1)},
+        "ghosts": {"ghosts": 1},
+        "flat": {"halo": 0},
         "said": {"whole": True},
     }.items():
         out.declare(kind, origin=(32, 0), **how | more)

@@ -154,52 +154,13 @@ def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
     assert 190 < spent_ms[kept.index(0)] < 300
 
 
-@pytest.mark.parametrize(
-    ("boxes", "paired"),
-    [
-        ([[0, 1, 2], [2, 0, 1]], [1]),
-        ([[0, 1], [2, 3], [0, 1, 2], [3]], [2, 3]),
-        ([[0, 1, 2], [0, 1, 7], [0, 1, 8]], [2]),
-        ([[0, 1, 2], [3], [3, 4, 5]], [0, 1, 2]),
-        ([[0, -1, -1, -1], [1, -1, -1, -1]], [0, 1]),
-    ],
-    ids=["twice", "in other boxes", "three times", "only a ghost", "only padding"],
-)
-def test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_attempt(world, boxes, paired):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    by_step = [[("ions", 0, {"id": np.array(box)}) for box in boxes], *2 * [[("ions", 0, LIGHT)]]]
-    sent, _ = play(out, drain, 3, by_step.__getitem__)
-    assert sorted(put.first for put, _ in sent if not put.step) == paired
-
-
-@pytest.mark.parametrize(("later", "is_paired"), [(range(8), False), (range(8, 16), True)])
-def test_a_later_put_that_is_shed_may_be_another_attempt(world, later, is_paired):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    for step, keep_rate, ids in (0, 1, range(8)), (0, 0, later), (1, 1, range(later.stop)), (2, 1, range(8)):
-        drain.source.steer(keep_rate, False)
-        out.put(step, "ions", id=np.array(ids))
-    assert any(not block.span.put.step for block in drain.blocks()) == is_paired
-
-
-def test_an_attempt_whose_first_boxes_are_only_targets_is_still_found(world):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    for step, puts in enumerate([4, 8, 4, 4]):
-        for number in range(puts):
-            drain.source.steer(float(step != 1 or number == 3), False)
-            out.put(step, "ions", **ids(number % 4))
-    assert {block.span.put.step for block in drain.blocks()} == {0}
-
-
 @pytest.mark.parametrize("left", [1, 0])
 def test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave(world, left):
     out, drain = drained(world)
     out.declare("ions", **BY_ID)
     for step, box in np.ndindex(3, 2):
         drain.source.steer(float((step, box) != (0, 1)), False)
-        out.put(step, "ions", id=8 * box + np.arange((2, left)[box] if step else 8))
+        out.put(step, "ions", part=box, id=8 * box + np.arange((2, left)[box] if step else 8))
     assert any(not block.span.put.step for block in drain.blocks())
 
 

@@ -7,7 +7,7 @@ int main(void) {
     headrace *out;
     int32_t n[96];
     headrace_declaration windows = {
-        .mesh_axes = 2, .tile = {4, 4}, .halo = {1, 1}, .periodic = {HEADRACE_WHOLE, 1},
+        .mesh_axes = 2, .tile = {4, 4}, .halo = {1, 1}, .periodic = {HEADRACE_WHOLE, HEADRACE_WHOLE},
         .target_after = 2, .targets = 3};
     double time;
     headrace_field fields[] = {{.name = "n", .dtype = HEADRACE_INT32, .data = n, .ndim = 2, .shape = {8, 12}},

@@ -34,6 +34,7 @@ extern "C" {
 #define HEADRACE_MAX_TARGETS 256
 #define HEADRACE_ANY_RANK (-1)
 #define HEADRACE_ANY_MEMBER (-1)
+#define HEADRACE_NO_PART (-1)
 
 /* A dtype is written as NumPy's `dtype.str`. Besides these there are "<f2", ">" for big-endian numbers, and
  * "|S12" or "|V12" for 12 bytes of text or of a struct. */
@@ -83,9 +84,11 @@ typedef struct {
 /* As `edge`: past the array and its ghosts, a halo repeats the outermost cells, as suits a wall. */
 #define HEADRACE_REPEAT 1
 
-/* As `periodic`: your word that the array spans that axis, though its origin there is not 0. With 1 that is
- * refused, since a part of the axis would wrap round itself. Give a part `ghosts` instead. */
+/* As `periodic`: your word that the array spans that axis, so that a halo may wrap round it. With 1 a halo that
+ * is wider than `ghosts` is refused, since a part of the axis would wrap round itself. */
 #define HEADRACE_WHOLE 2
+/* The same, until a put has an origin. It is for bindings whose declarations can go without one. */
+#define HEADRACE_UNPLACED 3
 
 /* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
 typedef struct {
@@ -93,7 +96,7 @@ typedef struct {
     int64_t tile[HEADRACE_MAX_AXES];
     int64_t halo[HEADRACE_MAX_AXES];     /* cells added at each side of a tile */
     int64_t ghosts[HEADRACE_MAX_AXES];   /* cells at each end of the array that only halos read */
-    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array a halo wraps round */
+    int64_t periodic[HEADRACE_MAX_AXES]; /* HEADRACE_WHOLE: past the array a halo wraps round */
     int64_t origin[HEADRACE_MAX_AXES];   /* where this rank's cells or rows start in the whole domain */
     int64_t bunch;                       /* instead of tiles: rows in a sample */
     int64_t target_after;                /* pair each step with the one this much later */
@@ -128,7 +131,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **out, const char *ru
 /* 0 unless the run is an ensemble, or if `out` is NULL. */
 int64_t headrace_member(const headrace *out);
 
-/* It changes when the rank goes back to an earlier step. 0 if `out` is NULL. */
+/* It changes when the rank goes back to an earlier step, or does one again. 0 if `out` is NULL. */
 int64_t headrace_incarnation(const headrace *out);
 
 /* Optional: make room for this much, up to the ring's limit, and fault it in. A GB may take a second. */
@@ -148,6 +151,13 @@ headrace_status headrace_put(headrace *out, int64_t step, const char *kind, cons
 headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, const int64_t *origin,
                                 int origin_axes, const headrace_field *fields, int field_count,
                                 headrace_receipt *receipt);
+
+/* The same for a kind with `target_after`: `part` numbers the step's puts from 0. A part that comes again begins
+ * a new incarnation, as the step is being done again. Rows that are matched by id need it if a step has several
+ * puts. */
+headrace_status headrace_put_part(headrace *out, int64_t step, const char *kind, int64_t part,
+                                  const int64_t *origin, int origin_axes, const headrace_field *fields,
+                                  int field_count, headrace_receipt *receipt);
 
 /* Whether a stager has had every kept sample, and the ledger knows it. It never waits, and works after
  * closing. Receipts from more than a million puts ago are forgotten, and give false. */

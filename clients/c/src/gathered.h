@@ -18,6 +18,13 @@ void hr_note_gathering(headrace *out, Gathering gathering);
 /* For a kind that was declared with attributes: its later puts have these instead. */
 headrace_status hr_revise_attributes(headrace *out, const char *kind, const char *attributes);
 
+/* Further values of a ring's `closed`: see ring/layout.py. */
+#define HR_UNKNOWN ((headrace_ending)3)
+#define HR_AT_REST 4
+
+/* While it is at rest, a rank that vanishes may have ended well, by `_exit`. */
+void hr_note_rest(headrace *out, bool is_at_rest);
+
 int64_t hr_rank_in_member(const headrace *out);
 bool hr_holds_steps_out(const headrace *out);
 double hr_deadline_s(const headrace *out);

@@ -81,10 +81,10 @@ bool hr_has_box(const Kind *kind, int64_t box, int64_t number) {
     return kind->boxes.size && place_of(kind->boxes, (struct SeenBox){box, number + 1})->mark == number + 1;
 }
 
-headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t earlier_puts) {
+headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t others) {
     SeenBoxes old = kind->boxes;
     struct SeenBox added = {box, number + 1};
-    if (2 * earlier_puts >= old.size) {
+    if (2 * others >= old.size) {
         SeenBoxes larger = {.size = MAX(8, 2 * old.size)};
         if (!(larger.places = calloc((size_t)larger.size, sizeof added))) return hr_no_memory();
         for (int64_t at = 0; at < old.size; at++)

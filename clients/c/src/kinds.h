@@ -118,8 +118,8 @@ headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts);
 /* Whether a put of the kind had this box in the step whose budget has that number. */
 bool hr_has_box(const Kind *kind, int64_t box, int64_t number);
 
-/* Notes that one has, after so many earlier puts. */
-headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t earlier_puts);
+/* Notes that one has, after at most so many others. */
+headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t others);
 
 /* For the first put of all that names no kind: fails if it was probably meant for one that is declared. */
 headrace_status hr_check_unnamed(const Kinds *kinds, const Fields *fields);

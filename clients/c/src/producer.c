@@ -64,6 +64,9 @@ bool hr_holds_steps_out(const headrace *out) { return out->rank.settings.held_ou
 double hr_deadline_s(const headrace *out) { return out->rank.budget.whole_s; }
 double hr_left_s(const headrace *out) { return hr_deadline_s(out) - out->rank.budget.spent_s; }
 void hr_note_gathering(headrace *out, Gathering gathering) { out->rank.gathering = gathering; }
+void hr_note_rest(headrace *out, bool is_at_rest) {
+    if (!out->refusal) store(&out->rank.writer.ring->header.closed, is_at_rest ? HR_AT_REST : 0);
+}
 
 static void raise_to(Word *word, int64_t value) {
     if (value > load(word)) store(word, value);
@@ -280,10 +283,10 @@ headrace_status headrace_put(headrace *out, int64_t step, const char *kind, cons
     return headrace_put_at(out, step, kind, NULL, 0, fields, field_count, receipt);
 }
 
-static headrace_status put(headrace *out, int64_t step, const char *kind, const int64_t *origin, int origin_axes,
-                           const headrace_field *fields, int field_count, headrace_receipt *receipt) {
+static headrace_status put(headrace *out, int64_t step, const char *kind, int64_t part, const int64_t *origin,
+                           int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt) {
     bool new_step = step != out->rank.step;
-    TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
+    TRY(hr_put(&out->rank, step, kind, part, origin, origin_axes, fields, field_count, receipt));
     const Writer *writer = &out->rank.writer;
     int64_t puts = out->rank.crowds.looked_at;
     if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS)) &&
@@ -304,12 +307,18 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, const 
 headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, const int64_t *origin,
                                 int origin_axes, const headrace_field *fields, int field_count,
                                 headrace_receipt *receipt) {
+    return headrace_put_part(out, step, kind, HEADRACE_NO_PART, origin, origin_axes, fields, field_count, receipt);
+}
+
+headrace_status headrace_put_part(headrace *out, int64_t step, const char *kind, int64_t part,
+                                  const int64_t *origin, int origin_axes, const headrace_field *fields,
+                                  int field_count, headrace_receipt *receipt) {
     headrace_receipt got = {0};
     if (receipt) *receipt = got;
     TRY(check_alone(out));
     headrace *interrupted = called;
     called = out;
-    headrace_status status = put(out, step, kind, origin, origin_axes, fields, field_count, &got);
+    headrace_status status = put(out, step, kind, part, origin, origin_axes, fields, field_count, &got);
     called = interrupted;
     /* If a handler closed it before the put was published, no feeder sees it. */
     if (out->refusal && !(0 < got.serial && got.serial <= out->last_serial)) return check_open(out);
@@ -356,7 +365,7 @@ static bool seems_in_handler(const headrace *out) {
 }
 
 headrace_status headrace_close(headrace *out, headrace_ending how) {
-    if (how != HEADRACE_FINISHED && how != HEADRACE_ABORTED)
+    if (how != HEADRACE_FINISHED && how != HEADRACE_ABORTED && how != HR_UNKNOWN)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Close with HEADRACE_FINISHED or HEADRACE_ABORTED.");
     if (out && out->refusal) return HEADRACE_OK;
     headrace_status status = check_open(out); /* a refused ring is closed all the same */

@@ -15,6 +15,8 @@ typedef struct {
     int64_t earlier_puts; /* of this kind in this step */
     int64_t number;       /* how many of those were looked at */
     Series *series;
+    int64_t part;  /* or HEADRACE_NO_PART */
+    bool is_again; /* it begins another attempt at the present step */
     const int64_t *origin;
     int origin_axes;
     Fields fields;
@@ -30,13 +32,28 @@ typedef struct {
 static headrace_status find_box(Put *put, int64_t given) {
     const headrace_declaration *declared = &put->kind->declared;
     put->entry.box = given ? given : put->earlier_puts;
-    if (given || !declared->target_after || hr_is_matched_by_id(declared)) return HEADRACE_OK;
-    uint64_t hash = XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * sizeof *put->origin);
-    put->entry.box = (int64_t)(hash >> 1);
+    if (!declared->target_after || hr_is_matched_by_id(declared)) return HEADRACE_OK;
+    if (!given) put->entry.box = (int64_t)(XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * 8) >> 1);
     if (!hr_has_box(put->kind, put->entry.box, put->budget->number)) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Give each put of the kind '%s' in step %ld an `origin` of its own: that is how it finds "
-                   "its target.",
+                   "its target. If the step is being done again, %s.",
+                   put->kind->name, put->entry.step, given ? "correct `repeated_step`" : "number its puts by `part`");
+}
+
+/* As Rank._heed_part in producer/rank.py. A part is kept among the boxes, as a negative number. */
+static headrace_status heed_part(const Rank *rank, Put *put) {
+    const headrace_declaration *declared = &put->kind->declared;
+    bool is_numbered = put->part != HEADRACE_NO_PART;
+    if (is_numbered && (put->part < 0 || !declared->target_after))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `part` in numbers from 0, and only with `target_after`.");
+    if (!is_numbered && (rank->gathering.box || !hr_is_matched_by_id(declared))) return HEADRACE_OK;
+    put->part = MAX(0, put->part);
+    put->is_again = put->entry.step == rank->step && hr_has_box(put->kind, ~put->part, rank->budget.number);
+    if (is_numbered || !put->is_again) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT,
+                   "Number the puts of the kind '%s' in step %ld by `part` (in C, headrace_put_part), and from 0 "
+                   "again if the step is done again: nothing else tells a further box from a new attempt.",
                    put->kind->name, put->entry.step);
 }
 
@@ -57,7 +74,8 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     Kind *kind = put->kind;
     if (kind->is_misdeclared)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Correct the declaration of the kind '%s', which failed.", kind->name);
-    put->is_first = rank->step != step;
+    TRY(heed_part(rank, put));
+    put->is_first = put->is_again || rank->step != step;
     put->budget = &rank->budget; /* opening counts towards the first step */
     if (put->is_first && rank->step != NO_STEP)
         hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.series, &rank->chains, step,
@@ -91,7 +109,9 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     TRY(hr_add_series(&rank->kinds, kind, put->number));
     put->series = kind->series[put->number];
     if (!declared->target_after) return HEADRACE_OK;
-    return hr_add_box(kind, put->entry.box, put->budget->number, put->earlier_puts);
+    TRY(hr_add_box(kind, put->entry.box, put->budget->number, 2 * put->earlier_puts));
+    if (put->part == HEADRACE_NO_PART) return HEADRACE_OK;
+    return hr_add_box(kind, ~put->part, put->budget->number, 2 * put->earlier_puts + 1);
 }
 
 void hr_heed_share(Rank *rank) {
@@ -104,7 +124,7 @@ void hr_heed_share(Rank *rank) {
 
 static headrace_status move_to_step(Rank *rank, Put *put) {
     if (put->is_first) hr_heed_share(rank);
-    if (put->entry.step < rank->step) {
+    if (put->is_again || put->entry.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
         hr_reset_chains(&rank->chains, &rank->writer);
     }
@@ -329,9 +349,10 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     return receipt;
 }
 
-headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const int64_t *origin, int origin_axes,
-                       const headrace_field *fields, int field_count, headrace_receipt *receipt) {
-    Put put = {.origin = origin,
+headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
+                       int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt) {
+    Put put = {.part = part,
+               .origin = origin,
                .origin_axes = origin_axes,
                .entry = {.step = step, .put_at = hr_start(&rank->stopwatch)}};
     headrace_status status = check(rank, &put, kind, fields, field_count);

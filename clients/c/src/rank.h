@@ -31,5 +31,5 @@ typedef struct {
 void hr_heed_share(Rank *rank);
 
 /* Nothing is published until the end, and nothing at all if it fails. */
-headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const int64_t *origin, int origin_axes,
-                       const headrace_field *fields, int field_count, headrace_receipt *receipt);
+headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
+                       int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt);

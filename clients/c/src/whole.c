@@ -15,16 +15,16 @@ int hr_cut_axes(const headrace_declaration *declared) {
 
 static bool within(int64_t number, int64_t least) { return least <= number && number <= MAX_NUMBER; }
 
-/* As Declaration.check_origin in ring/declaration.py. */
-static headrace_status check_wrapping(const headrace_declaration *declared, const int64_t *origin) {
+/* As Declaration.check_placing in ring/declaration.py. */
+static headrace_status check_wrapping(const headrace_declaration *declared, bool has_origin) {
     for (int axis = 0; axis < declared->mesh_axes; axis++) {
-        bool wraps = declared->periodic[axis] && declared->halo[axis] > declared->ghosts[axis];
-        if (wraps && origin[axis] && declared->periodic[axis] != HEADRACE_WHOLE)
+        int64_t periodic = declared->periodic[axis];
+        bool is_whole = periodic == HEADRACE_WHOLE || (periodic == HEADRACE_UNPLACED && !has_origin);
+        if (periodic && declared->halo[axis] > declared->ghosts[axis] && !is_whole)
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give `ghosts` as wide as the `halo` along an axis that is split among ranks or boxes: "
-                           "`periodic` wraps round this array alone, and its `origin` there is %ld. If the array "
-                           "does span that axis, say `whole` (in C, HEADRACE_WHOLE as `periodic`).",
-                           origin[axis]);
+                           "`periodic` wraps round this array alone, and it has an `origin`. If the array does "
+                           "span that axis, say `whole` (in C, HEADRACE_WHOLE as `periodic`).");
     }
     return HEADRACE_OK;
 }
@@ -84,7 +84,7 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
     if (attributes && (strlen(attributes) > MAX_ATTRIBUTES_BYTES || !hr_is_json_object(attributes)))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `attributes` as a JSON object of at most %d bytes.",
                        MAX_ATTRIBUTES_BYTES);
-    return check_wrapping(declared, declared->origin);
+    return check_wrapping(declared, false);
 }
 
 headrace_status hr_check_origin(const headrace_declaration *declared, const int64_t *origin, int axes) {
@@ -97,7 +97,7 @@ headrace_status hr_check_origin(const headrace_declaration *declared, const int6
     for (int axis = 0; axis < axes; axis++)
         if (!within(origin[axis], -MAX_NUMBER))
             return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `origin` in numbers from -2**61 to 2**61.");
-    return check_wrapping(declared, origin);
+    return check_wrapping(declared, true);
 }
 
 /* Changes only the description: the axes that are cut come first, and the rest keep their order. */

@@ -66,6 +66,7 @@ class Bridge:
         self._plain = PlainFrames(settings, self._scalars, holds_steps_out=holds_steps_out)
         self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
         self._last_step = self.earlier_steps = 0  # the simulation's, and how many earlier streams had
+        self.knows_earlier_steps = True  # or else `earlier_steps` counts only the streams that it has read
 
     def relay(self, stream: SstStream, remembered: RememberedAttributes, progress: Progress) -> None:
         """Put every step of the stream, until the writer closes it."""
@@ -84,7 +85,7 @@ class Bridge:
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
             progress.begin(step.number)
-            if self._settings.step is not None or all(frame.is_openpmd for frame in frames):
+            if self._settings.step_variable or all(frame.is_openpmd for frame in frames):
                 self._rewinds.follow(count, [frame.step for frame in frames])
             for number, by_kind in loads:
                 self._rewinds.note_kinds(number, by_kind.keys())
@@ -101,7 +102,9 @@ class Bridge:
 
     def _frames(self, step: Step, count: int, remembered: RememberedAttributes) -> list[Frame]:
         if not openpmd.is_openpmd(step):
-            return [self._plain.of(step, count, remembered.complete(step))]
+            return [
+                self._plain.of(step, count if self.knows_earlier_steps else None, remembered.complete(step))
+            ]
         if self._settings.step is not None:
             raise HeadraceError("Remove `step` from the bridge's file: an openPMD iteration has its number.")
         return openpmd.frames(step, self._scalars)

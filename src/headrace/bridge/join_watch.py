@@ -28,8 +28,8 @@ def watch(bridge: int, output: int, stream: str) -> None:
         if polls == POLLS_BEFORE_A_WORD:
             print(
                 f"Waiting for the writer of {stream} to answer, which it does as it ends its next step. "
-                "Ctrl-C waits for that too. `silence_s` bounds the wait. Another run's writer on another "
-                "node answers only a bridge that is started by `headrace guard --run THAT_RUN`.",
+                "Ctrl-C waits for that too. Another run's writer on another node "
+                "answers only a bridge that is started by `headrace guard --run THAT_RUN`.",
                 flush=True,
             )
 

@@ -4,7 +4,7 @@ from functools import partial
 
 from headrace.bridge.arrays import Array, Attributes, Frame, choose, listed
 from headrace.bridge.scalars import StreamScalars
-from headrace.bridge.settings import BridgeSettings, Kind
+from headrace.bridge.settings import COUNT, BridgeSettings, Kind
 from headrace.bridge.step import Step
 from headrace.core.errors import HeadraceError
 
@@ -12,11 +12,11 @@ from headrace.core.errors import HeadraceError
 class PlainFrames:
     def __init__(self, settings: BridgeSettings, scalars: StreamScalars, *, holds_steps_out: bool) -> None:
         self._settings, self._scalars, self._holds_steps_out = settings, scalars, holds_steps_out
-        self._counter = settings.step and settings.step.strip("/")
+        self._counter = settings.step_variable and settings.step_variable.strip("/")
         self._variables: set[str] = set()  # with attributes, which stay in sight in a step that lacks them
 
-    def of(self, step: Step, count: int, has_all_attributes: bool) -> Frame:
-        """`count` is its number among the steps of all the streams that the writer has opened."""
+    def of(self, step: Step, count: int | None, has_all_attributes: bool) -> Frame:
+        """`count` is its number among the steps of all the streams that the writer has opened, if known."""
         names = {name.strip("/"): name for name in step.variables}
         return Frame(
             self._number(step, count, names),
@@ -36,14 +36,9 @@ class PlainFrames:
         chosen = choose(offered, kind, f"Step {step.number}")
         return {name: step.array(names[name]) for name in chosen if name not in own_scalars}
 
-    def _number(self, step: Step, count: int, names: dict[str, str]) -> int:
+    def _number(self, step: Step, count: int | None, names: dict[str, str]) -> int:
         if self._counter is None:
-            if self._holds_steps_out:
-                raise HeadraceError(
-                    "Set `step` in the bridge's file to the variable that holds the simulation's step: "
-                    "the run holds steps out, and a restart would count other steps as those."
-                )
-            return count
+            return self._counted(count)
         number = step.integer(names[self._counter]) if self._counter in names else None
         if number is None or not 0 <= number < 1 << 63:
             raise HeadraceError(
@@ -51,6 +46,19 @@ class PlainFrames:
                 f"step {step.number} of the stream has {listed(names)}."
             )
         return number
+
+    def _counted(self, count: int | None) -> int:
+        if self._holds_steps_out:
+            why = "the run holds steps out, and a restart would count other steps as those."
+        elif count is None:
+            why = "this bridge did not start the writer, and cannot learn how many steps earlier streams had."
+        elif self._settings.step != COUNT and any(k.target_after for k in self._settings.kinds.values()):
+            why = f'a pair must not span a rewind. If the simulation never goes back, set it to "{COUNT}".'
+        else:
+            return count
+        raise HeadraceError(
+            f"Set `step` in the bridge's file to the variable that holds the simulation's step: {why}"
+        )
 
     def _own_attributes(self, step: Step) -> Attributes:
         """Those of no variable. A group's have its path in their names."""

@@ -82,10 +82,13 @@ def run_bridge(
                 VerboseLog() as verbose_log,
                 SstStream(name, settings, verbose_log, watched, failure) as opened,
             ):
-                if place and share.rank and command is not None and not was_joined:
-                    bridge.earlier_steps = news.steps_before(opened.id)
+                if place and command is not None and not was_joined and not settings.step_variable:
+                    before = news.steps_before(opened.id) if share.rank else None
+                    bridge.earlier_steps, bridge.knows_earlier_steps = before or 0, before is not None
                 was_joined = True
                 news.joined(opened.id)
+                if writer:
+                    news.tell()
                 remembered = RememberedAttributes(
                     notes.with_suffix(".attributes"),
                     opened.id,
@@ -105,7 +108,12 @@ def run_bridge(
                 failure.remove()
                 writer = StreamWriter(command.replace(RANK_MARK, str(number)), news, opened_run)
             while relay_one_stream().is_opened_again():
-                pass
+                if per_member and not settings.same_member:
+                    was_joined = False  # so the writer would wait for this bridge for ever
+                    raise HeadraceError(
+                        f"The writer has opened {name} again, perhaps for another member: start a bridge for "
+                        "each member, or set `same_member = true` in the bridge's file."
+                    )
             if writer:
                 news.tell(has_finished=True)
         except Exception as error:

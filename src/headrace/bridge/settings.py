@@ -16,6 +16,7 @@ from headrace.ring.declaration import MAX_TARGETS
 
 Positive = Annotated[int, Meta(ge=1)]
 Cells = Annotated[int, Meta(ge=0)]
+COUNT = "@count"  # as `step`: the user's word that the writer never goes back
 
 
 class Kind(Struct, forbid_unknown_fields=True, frozen=True):
@@ -62,13 +63,19 @@ class Kind(Struct, forbid_unknown_fields=True, frozen=True):
 
 class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):
     kinds: Annotated[dict[str, Kind], Meta(min_length=1)]
-    step: str | None = None  # the variable that holds the simulation's step
+    step: str | None = None  # the variable that holds the simulation's step, or COUNT
     wait_s: Annotated[float, Meta(gt=0)] = 600
     silence_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # 0 waits for ever
     # What the user vouches for, since a bridge cannot see it in the steps that it misses.
     fixed_units: bool = False
     fixed_pace: bool = False
+    same_member: bool = False  # a stream that is opened again is still this member's
+    may_block_writer: bool = False  # the user accepts a writer that the gate cannot save from a dying bridge
     sst: dict[str, str | int | bool] = {}  # the reader's own parameters
+
+    @property
+    def step_variable(self) -> str | None:
+        return None if self.step in (None, COUNT) else self.step
 
     @property
     def scalars(self) -> set[str]:

@@ -28,6 +28,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.settings.joining import joining
 from headrace.core.settings.privacy import check_parents, is_in_reach
 from headrace.ring.layout import MAX_RELAYED
+from headrace.transport.gate import UNLESS, may_be_open
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ COLOURS = re.compile(r"\x1b\[[\d;]*m")
 # A stream's contact file, STREAM.sst, in which its writer says where it listens.
 
 OTHERS_READ = stat.S_IRGRP | stat.S_IROTH
+BEHIND_GATE, OUTLIVES_READERS = stat.S_IXUSR, stat.S_IXGRP  # in its mode: see core/native/_gate.c
 FILE_LOCK = struct.Struct("hhqqi4x")
 # SST reads a coarse clock, a moment after we do.
 EARLIEST_S, LATEST_S = 0.05, 0.5
@@ -77,6 +79,25 @@ def check_private(path: Path) -> None:
             "through --writer or after `umask 077`."
         )
     check_parents(path)
+
+
+def check_guarded(path: Path, may_block_writer: bool) -> bool:
+    """Whether the gate would save the writer if this bridge died as it joins.
+
+    Raises FileNotFoundError if the writer has just closed.
+    """
+    mode = path.stat().st_mode
+    if not (mode & BEHIND_GATE or may_be_open()):
+        raise HeadraceError(
+            f"Anybody can stall the writer of {path} through its ports: start it again through --writer or "
+            f"`headrace guard`, with LD_PRELOAD passed on to its ranks, {UNLESS}."
+        )
+    if not (mode & OUTLIVES_READERS or may_block_writer):
+        raise HeadraceError(
+            f"A bridge that is killed as it joins would crash or block the writer of {path}, which has no "
+            "shared ADIOS2 behind the gate: accept that with `may_block_writer = true` in the bridge's file."
+        )
+    return bool(mode & OUTLIVES_READERS)
 
 
 @contextmanager
@@ -119,6 +140,8 @@ class SstStream:
         failure: FailureNote | None,
     ) -> None:
         self._writer, self._failure = writer, failure
+        if not name.endswith(".sst") and os.path.exists(name) and not os.path.exists(f"{name}.sst"):
+            log.warning("A bridge reads no file, such as %s: it waits for an SST stream of that name.", name)
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
         self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
@@ -198,22 +221,22 @@ class SstStream:
                 try:
                     if (found := stream_id(contact)) is not None:
                         check_private(contact)  # it may be a new writer's by now
-                        engine = self._join()
+                        engine = self._join(check_guarded(contact, self._settings.may_block_writer))
                         exits.push(claim.pop_all())
                         return found, engine
-                except RuntimeError:
+                except (RuntimeError, FileNotFoundError):
                     time.sleep(REDIAL_S)
                 except ValueError as error:
                     raise HeadraceError(f"Correct the bridge's `[sst]` table ({_gist(error)}).") from None
         raise HeadraceError(f"No writer answered at {contact} in {wait_s:g} s: start it, or raise `wait_s`.")
 
-    def _join(self) -> Any:
-        """`wait_s` does not bound this: a writer whose steps take longer would crash as it answers."""
+    def _join(self, may_give_up: bool) -> Any:
+        """Only the gate keeps a writer from crashing as it answers a reader that has given up."""
         output = self._verbose_log.descriptor
         watch = [sys.executable, "-I", "-S", join_watch.__file__, str(os.getpid()), str(output), self._name]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": sys.stderr, "pass_fds": [output]}
         with subprocess.Popen(watch, process_group=0, **pipes), joining() as ends:
-            signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
+            signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s if may_give_up else 0)
             try:
                 engine = self._io.Open(self._name, adios.Mode.Read)
                 if ends:  # `Open` returns before the writer has taken us on, which only a step shows

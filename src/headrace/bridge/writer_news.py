@@ -20,7 +20,7 @@ from headrace.core.stored.checksums import seal_json, unseal_json
 
 RENEWED_EVERY_S = 1.0
 MOST_STREAMS = 64
-READINGS, READ_AGAIN_S = 20, 0.01  # of a note that is being written
+READINGS, READ_AGAIN_S = 1000, 0.01  # of a note that is being written, or is about to be
 
 
 class WriterState(msgspec.Struct):
@@ -64,13 +64,13 @@ class WriterNews:
         """The stream has ended, and all so far have had this many."""
         self._state.steps = steps
 
-    def steps_before(self, stream_id: int) -> int:
-        """For another bridge of the first one's stream, which may have begun after the writer did."""
+    def steps_before(self, stream_id: int) -> int | None:
+        """For another bridge of the first one's stream. None if the first does not say, once it has joined."""
         for _ in range(READINGS):
-            if (state := self._read()) is None or state.told_at:
-                break
+            if (state := self._read()) is None or stream_id in state.steps_before:
+                return state.steps_before[stream_id] if state else None
             time.sleep(READ_AGAIN_S)
-        return state.steps_before.get(stream_id, state.steps) if state else 0
+        return None
 
     def tell(self, *, has_finished: bool = False, failure: str = "") -> None:
         state = self._state

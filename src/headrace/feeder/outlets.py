@@ -205,7 +205,7 @@ class Outlets:
 
     def _ended_lately(self) -> Endings:
         gone = (source.reader for source in self._rings if source.hung_up)  # perhaps not read to the end yet
-        endings: Endings = {(each.rank, each.incarnation): each.ending or "died" for each in gone}
+        endings: Endings = {(each.rank, each.incarnation): each.ending_once_gone for each in gone}
         return endings | {(row.rank, row.incarnation): row.how for row in self._endings}
 
     def _tap(self, shared: SharedRing, outlet: RunOutlet) -> None:

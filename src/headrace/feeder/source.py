@@ -152,12 +152,13 @@ class RingSource:
             self.ended = True
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
-            if ending in ("finished", "unknown"):  # any other end may have come in the middle of a step
+            how = reader.ending_once_gone
+            if how in ("finished", "unknown"):  # any other end may have come in the middle of a step
                 self._windows.end_step()
             self._windows.give_up()
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
-                self._close(self._incarnation, ending or "died")
+                self._close(self._incarnation, how)
                 if not self._was_told:
                     self._event_buffer.note_unasked(reader.rank)
                 self._sight(news_of_ending(ending, self._was_told))
@@ -402,7 +403,7 @@ class RingSource:
             if chunk:
                 reader.mark_freed(entry.first_chunk)
 
-        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, entry.nbytes, on_unused, on_gone)
+        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused, on_gone)
         if unsent:
             held = HeldPut(
                 self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release

@@ -19,7 +19,6 @@ from headrace.core.columns import Bytes
 from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Reason
-from headrace.feeder.attempts import StepSize, thrown_away
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
@@ -38,14 +37,11 @@ class WholeCopy:
         recipe: Recipe,
         data: Bytes | Reason,
         put_at: float,
-        nbytes: int,
         on_unused: Callable[[], None],
         on_gone: Callable[[bool], None],
     ) -> None:
         """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
-        self.nbytes = nbytes  # as offered, and once cut
-        self.among = StepSize()  # the puts of its step, if its rows are matched by id
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
         self._data, self._on_unused, self._on_gone = data, on_unused, on_gone
         self._users = 1  # the first is the put itself
@@ -65,9 +61,6 @@ class WholeCopy:
     def counterpart(self, first: "WholeCopy") -> "WholeCopy":
         """As a target of `first`. See `WholeStep`."""
         return self
-
-    def may_be_thrown_away(self, target: "WholeStep") -> bool:
-        return not self.targets and self.among.may_hide_an_attempt(target.counterpart(self).among)
 
     def add_target(self, target: "WholeCopy | WholeStep") -> None:
         self.targets.append(target)
@@ -141,8 +134,6 @@ class Windows:
         self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
-        self._beginning: dict[tuple[str, int], WholeStep] = {}  # its puts by id, from the first with a window
-        self._offered: defaultdict[tuple[str, int], StepSize] = defaultdict(StepSize)  # likewise, but all
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
         self._torn = (
@@ -162,27 +153,12 @@ class Windows:
 
     def end_step(self) -> None:
         """The rank has put all that it will in the present step."""
-        self._offered.clear()
-        while self._beginning:
-            self._drop_earlier_attempts(*self._beginning.popitem())
         while self._arriving:
             box, target = self._arriving.popitem()
             waiting = self._waiting[box]
             if unfinished := self._extend(waiting.popleft(), target):
                 _queue(waiting, self._step + unfinished[0].first.recipe.cut.target_after, unfinished)
             target._let_go()
-
-    def _drop_earlier_attempts(self, box: tuple[str, int], step: WholeStep) -> None:
-        arrays = {copy: copy.arrays for copy in step.copies.values()}
-        ids = {
-            copy: its.ids for copy, its in arrays.items() if isinstance(its, Arrays) and its.ids is not None
-        }
-        if len(ids) > 1 and (waiting := self._waiting[box]):
-            gone, windows = set(list(ids)[: thrown_away(list(ids.values()))]), waiting[-1].windows
-            for window in [window for window in windows if window.first in gone]:
-                window.held.drop_unsent(Reason.NO_TARGET)
-            windows[:] = [window for window in windows if window.first not in gone]
-        step._let_go()
 
     def skip(self, tally: TallyEntry) -> None:
         # The header's tally is read before the entries, which may have a later one.
@@ -199,8 +175,6 @@ class Windows:
             self.give_up(before=tally.last_step)
 
     def give_up(self, reason: Reason = Reason.NO_TARGET, before: float = inf) -> None:
-        while self._beginning and before == inf:
-            self._beginning.popitem()[1]._let_go()
         for box, waiting in list(self._waiting.items()):
             while waiting and waiting[0].target_step < before:
                 was_tallied = waiting[0].target_step in self._tallied
@@ -220,17 +194,6 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
-        is_sought = bool(held) or box in self._beginning  # whether its ids will be, in the step's other puts
-        if cut.id_field:
-            copy.among = self._offered[box]
-            is_seen = not put.count or (is_sought and not isinstance(copy.arrays, Reason))
-            copy.among.add(copy.nbytes, is_seen)
-        if cut.id_field and put.count and is_sought:
-            own = self._beginning.setdefault(box, WholeStep())
-            if not own.copies or (
-                copy.box not in own.copies and copy.recipe.is_like(own.counterpart(copy).recipe)
-            ):
-                own.gather(copy)
         if held and self._holdout.splits(put, cut.target_after, cut.later_steps):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:
@@ -266,9 +229,6 @@ class Windows:
         for window in chain.windows:
             if reason := _why_no_target(window.first, target.counterpart(window.first)):
                 window.held.drop_unsent(reason)
-                continue
-            if isinstance(target, WholeStep) and window.first.may_be_thrown_away(target):
-                window.held.drop_unsent(Reason.NO_TARGET)
                 continue
             window.first.add_target(target)
             if len(window.first.targets) < window.first.recipe.cut.later_steps:

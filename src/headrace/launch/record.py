@@ -152,15 +152,16 @@ class Launch:
         if not (pointer and pointer.attendance and FinalAttendance.unpack(pointer.attendance).any_failed):
             return ""
         try:
-            summary = Source.with_records(self.run, at_hand=True).follow(Ledger.of).summary
+            ledger = Source.with_records(self.run, at_hand=True).follow(Ledger.of)
         except HeadraceError as error:
             return f"a rank ended without closing its Producer, and the ledger cannot say how ({error})"
         settings, left_out = self.run.config.simulation, ranks_left_out(self.run)
-        for rank, life in sorted(lives_since(summary, lambda rank: exits.after_segment).items()):
+        for rank, life in sorted(lives_since(ledger.summary, lambda rank: exits.after_segment).items()):
             if rank in left_out:
                 continue
             member = settings.member_of(rank) if settings.ranks_per_member else None
-            if life.ending == "unknown":
+            # A bridge's status says nothing of its writer. The plugin's program has just exited with 0.
+            if life.ending == "unknown" and any(row.rank == rank for row in ledger.history.relayed):
                 return f"nobody knows how the writer of rank {rank}'s stream ended: give the bridge --writer"
             if life.ending == "aborted" or (life.closed == "died" and member in exits.members):
                 who = f"rank {rank}" if member is None else f"rank {rank}, of member {member},"

@@ -272,7 +272,7 @@ class Ledger:
     def endings(self) -> dict[tuple[int, int], str]:
         """How each `(rank, incarnation)` ended, if it has: `finished`, `aborted`, `died` or `rewound`.
 
-        A bridge that cannot tell how its writer ended gives `unknown`.
+        A bridge or the ADIOS2 plugin gives `unknown` if it did not see how its simulation ended.
         """
         return {key: life.ending for key, life in self.summary.incarnations.items() if life.ending}
 

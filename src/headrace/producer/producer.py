@@ -244,7 +244,7 @@ class Producer:
                 or one for each axis.
             ghosts: Cells at both ends of the array that belong to a neighbour. Only halos read them.
             periodic: If true, a halo that reaches beyond the array wraps round, ghosts not counted. So the
-                array must span that axis, and an `origin` other than 0 along it is refused without `whole`.
+                array must span that axis, and with any `origin`, even 0, you must say so by `whole`.
             edge: `"repeat"` lets a halo repeat the array's outermost cells, as suits a wall. Without it, a
                 halo that is wider than `ghosts` is refused along any axis that is not `periodic`.
             bunch: Instead of `tile`, for particles: this many consecutive rows make a sample, and the last
@@ -258,7 +258,7 @@ class Producer:
                 identifies each row; or `"@row"`, your word that rows never change their order, come or go.
             attributes: A dictionary that JSON can hold, such as units; allowed alone too. At most 64 KiB,
                 since it travels with every block. Ranks whose attributes differ never share a batch.
-            whole: Your word that the array spans each `periodic` axis, though its `origin` there is not 0.
+            whole: Your word that an array which has an `origin` spans each `periodic` axis.
         """
         self._stopwatch.start()
         try:
@@ -292,13 +292,16 @@ class Producer:
                 shapes.
             **fields: Arrays, by name. Unless the kind is declared, the first axis indexes samples. A single
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
+                For a kind with `target_after`, `part` numbers the step's puts from 0, and a part that comes
+                again begins a new incarnation: the step is being done again. Rows that are matched by id need
+                it if a step has several puts.
         """
         return self._put_part(step, kind, fields, ())
 
     def _put_part(
         self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]
     ) -> Receipt:
-        """A bridge puts parts of a larger array. Only parts of one `layout` are paired."""
+        """A bridge gives a `layout`, and no `part`. Only puts of one layout are paired."""
         with self._lock:  # as `_alone`, whose call would add a sixth to a put that is only counted
             self._check_open()
             try:

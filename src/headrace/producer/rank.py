@@ -32,7 +32,7 @@ from headrace.producer.room import FEW_PIECES, Need
 from headrace.producer.share import burst_bytes
 from headrace.producer.space import RECLAIMING_PUTS, Space
 from headrace.producer.turns import Crowds, Earlier, Turns
-from headrace.producer.whole import Whole, split_origin
+from headrace.producer.whole import Whole, split_origin, split_part
 from headrace.ring import layout as ring
 from headrace.ring.declaration import BY_ROW, PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
@@ -126,7 +126,8 @@ class Rank:
         self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
         self._copier = Copier(self.writer, self._now, self._space.reclaim)
         self._earlier: dict[str, Earlier] = {}  # by kind
-        self._boxes: set[str] = set()  # those of paired kinds that the present step has had
+        self._boxes: set[str] = set()  # those of paired kinds that the present step has had, and their parts
+        self._part = ""  # that of the put under way, as `_boxes` would have it
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step looked at
         self._outlines = Outlines()
 
@@ -146,10 +147,12 @@ class Rank:
         if type(step) is not int:
             self._stopwatch.may_sleep(not isinstance(step, PLAIN))
             step = checked_step(step)
-        if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
-            return receipt
-        if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
-            return receipt
+        is_again, values = (False, values) if layout else self._heed_part(step, kind, values)
+        if not is_again:
+            if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
+                return receipt
+            if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
+                return receipt
         may_sleep = False
         for name in values:
             may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
@@ -160,11 +163,11 @@ class Rank:
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
         # Opening counts towards the first step.
-        budget = self.budget
-        if self.step not in (None, step):
+        budget, is_first = self.budget, is_again or step != self.step
+        if is_first and self.step is not None:
             targets = self._space.chains.targets_of(step)
             budget = budget.next_step(self._random, self._crowds.expected_s, step, targets)
-        earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
+        earlier = (None if is_first else self._earlier.get(kind)) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
         declared = self.kinds.declared.get(kind) or self.kinds.undeclared(kind)
@@ -180,12 +183,12 @@ class Rank:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         box = earlier.puts
         if isinstance(fields, Whole):
-            declared.check_origin(fields.origin)
+            declared.check_placing(fields.origin is not origin)
             box = _box(fields.cut, fields.origin, earlier.puts, layout)
-        if step == self.step and f"{box} {kind}" in self._boxes:
+        if not is_first and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
-                "that is how it finds its target."
+                "that is how it finds its target. If the step is being done again, number its puts by `part`."
             )
         if not is_read:
             fields.schema, stop_at = b"", began
@@ -199,12 +202,11 @@ class Rank:
         writer = self.writer
         writer.begin()
         self._stopwatch.may_sleep(False)
-        if step != self.step:
+        if is_first:
             self.heed_share()
-        if self.step is not None and step < self.step:
+        if is_again or (self.step is not None and step < self.step):
             self.incarnation = new_id(self._random)
             self._space.rewind()
-        is_first = step != self.step
         self.step, self.budget = step, budget
         if is_first:
             self._crowds.end_step(self._earlier, budget.unheld_share)
@@ -291,6 +293,22 @@ class Rank:
         was_tried = done or stop_at > began
         budget.note_need(series, copied_s + afterwards(), done if was_tried else None, fields.nbytes)
         return self._receipt(put, kept, wanted, cut, published)
+
+    def _heed_part(self, step: int, kind: Any, values: Mapping[str, Any]) -> tuple[bool, Mapping[str, Any]]:
+        """Whether the put begins another attempt at the present step; and its values, without `part`."""
+        kind = DEFAULT_KIND if kind is None else kind
+        cut = self.kinds.declared.get(kind, UNDECLARED).cut if isinstance(kind, str) else None
+        if not (cut and cut.target_after):
+            return False, values
+        part, values = split_part(values)
+        self._part = "" if part is None and not cut.id_field else f"part {part or 0} {kind}"
+        is_again = step == self.step and self._part != "" and self._part in self._boxes
+        if is_again and part is None:
+            raise ValueError(
+                f"Number the puts of the kind {kind!r} in step {step}, as `part=0`, `part=1` and so on, and "
+                "from 0 again if the step is done again: nothing else tells a further box from a new attempt."
+            )
+        return is_again, values
 
     def heed_share(self) -> None:
         if self._share:
@@ -382,7 +400,7 @@ class Rank:
         first = earlier.samples
         earlier.puts, earlier.samples = earlier.puts + 1, first + samples
         if cutting and cutting.target_after:
-            self._boxes.add(f"{box} {kind}")
+            self._boxes.update((f"{box} {kind}", self._part))
         elapsed_s, excused_s = self._stopwatch.lap()
         self._crowds.counting_s += self.budget.note_counted(elapsed_s, excused_s)
         if elapsed_s > BRIEF_S or not earlier.puts % REPORTING_PUTS:
@@ -396,10 +414,10 @@ class Rank:
         self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
     ) -> tuple[Outline, Cut | None, int] | None:
         """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
-        cutting, origin, _, _ = self.kinds.declared.get(kind, UNDECLARED)
+        cutting, origin, _, may_be_placed = self.kinds.declared.get(kind, UNDECLARED)
         box = earlier.puts
         if cutting:
-            if not has_plain_origin(values):
+            if not has_plain_origin(values) or ("origin" in values and not may_be_placed):
                 return None
             origin, values = split_origin(cutting, origin, values)
             box = _box(cutting, origin, earlier.puts, layout)
@@ -427,7 +445,7 @@ class Rank:
         self._earlier[kind] = earlier
         earlier.puts, earlier.samples = earlier.puts + 1, earlier.samples + samples
         if cut and cut.target_after:
-            self._boxes.add(f"{box} {kind}")
+            self._boxes.update((f"{box} {kind}", self._part))
         return put
 
     def _look_at(self, kind: str, earlier: Earlier) -> None:

@@ -16,7 +16,7 @@ import numpy as np
 from headrace.core.columns import Array, Bytes, Ragged, as_raw
 from headrace.core.extents import aligned
 from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
-from headrace.ring.declaration import Cut, checked_origin
+from headrace.ring.declaration import Cut, checked_origin, checked_part
 
 
 class Whole:
@@ -110,6 +110,15 @@ def split_origin(
     fields = dict(values)
     del fields["origin"]
     return checked_origin(cut, given), fields
+
+
+def split_part(values: Mapping[str, Any]) -> tuple[int | None, Mapping[str, Any]]:
+    """A paired put's `part`, and its fields. An array is a field, even one of that name."""
+    if "part" not in values or getattr(values["part"], "ndim", 0):
+        return None, values
+    fields = dict(values)
+    given = fields.pop("part")
+    return None if given is None else checked_part(given), fields
 
 
 def _whole_array(name: str, value: Any, cut: Cut) -> Array:

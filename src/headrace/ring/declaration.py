@@ -165,17 +165,16 @@ class Declaration(NamedTuple):
     cut: Cut | None = None
     origin: tuple[int, ...] = ()
     attributes: bytes = b""  # JSON
-    from_zero: tuple[int, ...] = ()  # the axes along which a halo wraps, on no word that the array is whole
+    may_be_placed: bool = True  # false if a halo wraps, on no word that the array is whole
 
-    def check_origin(self, origin: Sequence[int]) -> None:
-        """Raises ValueError if a halo would wrap round what seems to be only a part of a periodic axis."""
-        for axis in self.from_zero:
-            if origin[axis]:
-                raise ValueError(
-                    "Give `ghosts` as wide as the `halo` along an axis that is split among ranks or boxes: "
-                    f"`periodic` wraps round this array alone, and its `origin` there is {origin[axis]}. "
-                    "If the array does span that axis, say `whole=True`."
-                )
+    def check_placing(self, has_origin: bool) -> None:
+        """Raises ValueError if a halo could wrap round a part of an axis. The first part's origin is 0."""
+        if has_origin and not self.may_be_placed:
+            raise ValueError(
+                "Give `ghosts` as wide as the `halo` along an axis that is split among ranks or boxes: "
+                "`periodic` wraps round this array alone, and it has an `origin`. "
+                "If the array does span each periodic axis, say `whole=True`."
+            )
 
     def schema(self, plain: bytes) -> bytes:
         """From a schema that is only a list of fields."""
@@ -231,11 +230,15 @@ def declare(
         along,
     )
     cut.check_edge(edge)
-    origin = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
-    wrapped = [axis for axis in range(axes) if cut.periodic[axis] and cut.halo[axis] > cut.ghosts[axis]]
-    declared = Declaration(cut, origin, _as_json(attributes), () if whole else tuple(wrapped))
-    declared.check_origin(origin)
+    placed = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
+    wraps = any(cut.periodic[axis] and cut.halo[axis] > cut.ghosts[axis] for axis in range(axes))
+    declared = Declaration(cut, placed, _as_json(attributes), bool(whole) or not wraps)
+    declared.check_placing(origin is not None)
     return declared
+
+
+def checked_part(part: Any) -> int:
+    return _integer("part", part, 0)
 
 
 def checked_origin(cut: Cut, origin: Any) -> tuple[int, ...]:

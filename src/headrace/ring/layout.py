@@ -60,8 +60,9 @@ NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers
 NAME_HEAD = struct.Struct("<QII")  # a checksum, then the lengths of the kind and of its schema
 CUT_REASONS = (Reason.DEADLINE, Reason.RING_FULL, Reason.RUN_ENDED)
-Ending = Literal["finished", "aborted", "unknown"]  # the last: a bridge whose writer is not its child
+Ending = Literal["finished", "aborted", "unknown"]  # the last: only a bridge or the plugin
 ENDINGS: dict[int, Ending] = {1: "finished", 2: "aborted", 3: "unknown"}
+AT_REST = 4  # as CLOSED, and no ending yet: the plugin has no file open, so its program may be ending well
 
 
 class OpenEntry(NamedTuple):

@@ -6,7 +6,7 @@ from collections import deque
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
-from typing import Any, NamedTuple, Protocol
+from typing import Literal, Any, NamedTuple, Protocol
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.native import atomics
@@ -298,6 +298,10 @@ class RingReader:
         return ring.ENDINGS.get(self._header[ring.CLOSED])
 
     @property
+    def ending_once_gone(self) -> Ending | Literal["died"]:
+        return self.ending or ("unknown" if self._header[ring.CLOSED] == ring.AT_REST else "died")
+
+    @property
     def last_words(self) -> LastWords:
         return LastWords.of(self._header)
 
@@ -326,7 +330,7 @@ class RingReader:
     def is_unused(self) -> bool:
         """Its rank has not put, reserved or closed."""
         header = self._header
-        return header[ring.PUBLISHED] <= 1 and not (header[ring.RESERVED] or header[ring.CLOSED])
+        return header[ring.PUBLISHED] <= 1 and not (header[ring.RESERVED] or self.ending)
 
     @property
     def was_left(self) -> bool:

@@ -7,6 +7,7 @@
  *   then answers on the reader's own connections.
  * - An SST writer's ports let others in if they sign TCP's handshake with the run's key (RFC 2385). The
  *   kernel checks that, so the writer never waits for a stranger. Signing is slow, so both ends then stop.
+ * - It marks an SST writer's contact file, so that a bridge can refuse a writer that it does not guard.
  *
  * It is no Python module: a simulation has no interpreter, and ADIOS2 holds a bridge's.
  */
@@ -18,6 +19,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/select.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #pragma weak dlsym /* an older C library has it only in a program that asked for it */
@@ -25,7 +27,7 @@
 #define CALLER ((ElfW(Addr))__builtin_return_address(0))
 #define PROBE_EVERY_S 2
 
-static bool is_reader;
+static bool is_reader, has_ssts_port;
 static int patience_s; /* a reader's, with a writer's machine that answers nothing */
 static enum { NOT_SSTS, UNSIGNED, SIGNED } ports[FD_SETSIZE]; /* by descriptor; SST can use no higher one */
 
@@ -117,6 +119,7 @@ static int gate_listen(int fd, int backlog) {
     ports[fd] = NOT_SSTS;
     /* SST's backlog tells its ports from those of an MPI that is linked into the same file. */
     if (has_key && backlog == FD_SETSIZE && is_tcp(fd) && is_from(CALLER, has_sst)) {
+        has_ssts_port = true;
         ports[fd] = !is_reader && demand_signatures(fd) ? SIGNED : UNSIGNED;
         if (!is_reader && ports[fd] == UNSIGNED)
             dprintf(STDERR_FILENO,
@@ -150,6 +153,16 @@ static int bind_to_loopback(int fd, const struct sockaddr *to, socklen_t length)
     return bind(fd, &here.any, sizeof here.v4);
 }
 
+/* SST writes its contact file under another name first. The mark is in its mode, since every reader parses its
+ * text, and a file beside it could be another writer's. bridge/stream.py reads it. */
+static int gate_rename(const char *from, const char *to) {
+    const char *suffix = has_key ? strrchr(to, '.') : NULL;
+    struct stat facts;
+    if (suffix && !strcmp(suffix, ".sst") && has_ssts_port && !stat(from, &facts) && S_ISREG(facts.st_mode))
+        chmod(from, facts.st_mode | S_IXUSR | (guards_joins() ? S_IXGRP : 0));
+    return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
 /* Under LD_PRELOAD, the program finds these first. */
 #define EXPORT(name) \
     extern __typeof__(gate_##name) exported_##name __asm__(#name) __attribute__((alias("gate_" #name)))
@@ -158,6 +171,7 @@ EXPORT(accept);
 EXPORT(listen);
 EXPORT(connect);
 EXPORT(perror);
+EXPORT(rename);
 
 /* Each returns 0, or an error's number. */
 

@@ -15,6 +15,9 @@
 int plain_connect(int fd, const struct sockaddr *to, socklen_t length);
 int plain_listen(int fd, int backlog);
 
+/* _gate_joins.c */
+bool guards_joins(void);
+
 /* _gate_libraries.c */
 typedef bool object_test(const struct dl_phdr_info *);
 object_test is_pytorch, has_sst;

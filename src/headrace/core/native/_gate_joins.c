@@ -46,6 +46,8 @@ static void *behind(const char *name, void *caller) {
     return is_anothers ? found : dlsym(RTLD_NEXT, name);
 }
 
+__attribute__((visibility("hidden"))) bool guards_joins(void) { return ssts_on_request && ssts_on_ready; }
+
 static bool is_named(void *function, const char *name) {
     Dl_info facts;
     return dladdr(function, &facts) && facts.dli_saddr == function && !strcmp(facts.dli_sname, name);
