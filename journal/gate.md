@@ -28,3 +28,21 @@ Only the last was built. The others were ruled out by reading.
 - **Only those libraries' calls are touched,** as the return address shows, so a simulation's MPI and a script's own servers work as before. SST is known by a message in its text, since openPMD-api links it in.
 
 It does nothing against somebody who can read or alter packets. SST has no encryption, whatever `tls` says.
+
+## A bridge refuses a writer that the gate does not protect
+
+This ends bugs 6004 and N71, and makes declared limits of N55, N56 and N72. A writer that was started by hand had open ports, and nothing said so. One with ADIOS2 linked in could be crashed by a bridge that died as it joined, even by the bridge's own `silence_s`.
+
+The bridge must know before it calls, since the call is what does the harm.
+
+| How to know | |
+|---|---|
+| Knock at the writer's port without the key | That is the very call that stalls a writer with no gate. |
+| Read the writer's `/proc/PID/maps` | It may be on another node. |
+| A line in the contact file | Every other reader parses that text. |
+| A file beside it | It may be an earlier writer's, and somebody must remove it. |
+| **Two bits of the contact file's mode** | Chosen. SST renames that file into place, so the gate sets them just before. One says that the ports are guarded, and one that the gate has found SST's handlers for a join. |
+
+Without the first the bridge refuses. Without the second it refuses unless `may_block_writer` is set, and then `silence_s` does not cover the joining. To drop that bound for every writer was the plan, but a protected one loses nothing by it.
+
+**Left:** only the writer's first rank makes the file, so another that lacks `LD_PRELOAD` is not seen. And a paused bridge blocks any writer, inside SST. Only the plugin keeps the 500 ms.

@@ -17,3 +17,5 @@
 **What is left.** The part at origin 0 cannot be told from a whole. So its rank is not refused, and sends wrong halos until the others' failure ends the job.
 
 **Why no check can end that.** Take two programs. In one, two ranks split a periodic axis. In the other, which is documented and sound, rank 0 has the whole axis, and rank 1 has other rows or another kind. Rank 0 makes the same calls with the same values in both. They first differ at rank 1's `declare`, which may come at any time, or never. So a rank, feeder or stager could only hold rank 0's samples for as long as any rank might still declare, or ask every periodic program of several ranks for `whole`. The first starves the sound program, and the second refuses it.
+
+**Ended** by [being told](../repeated-steps.md), in place of the guesses above.

@@ -25,3 +25,5 @@ These are guesses from what one rank sees, and some cases look alike. An IO of s
 **An IO of several kinds.** It was spared because other ranks might be writing another of its kinds. Once this rank has had all of them in the step, its empty frame now begins an attempt too (`test_an_io_that_comes_again_with_nothing_begins_an_attempt_if_all_its_kinds_have_come`). Where the rank lacks a kind, two programs make the same calls on it: one whose other ranks now write that kind, and one whose other ranks do the step again. Only to wait for those ranks would tell, which the plugin must not do. To take it for an attempt always would cost the sound program its pairs.
 
 **What that costs,** as independent testing found. Other ranks may also be writing an array that no kind takes. A writer with such a frame after every second step kept 32 of its 44 pairs, and with one in every step 42. An IO of one kind did so before. This rank cannot tell that frame from an attempt, and a false pair is worse than a lost one, so the rule stays and the loss is listed as bug 2053.
+
+**Ended** by [being told](../repeated-steps.md), in place of the guesses above.

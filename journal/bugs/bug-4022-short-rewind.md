@@ -31,3 +31,5 @@ Still missed: particles that grow by a third before the target, and a feeder's h
 **Two more cases,** from the same testing; both are older. Ids are sought only from the first put that keeps a sample, so an attempt's later boxes alone looked like a few ghosts. A put before that one now counts as unseen, and the step's size decides (`test_an_attempt_whose_first_boxes_are_only_targets_is_still_found`). And an attempt that breaks off at or before half of its rows still looks like ghosts, even under a light load. That is the price of the rule under "What failed", and is open.
 
 **Tallies were taken out of the rule again.** A tally sums all kinds and several steps, so one counted put of particles beside a mesh's tiles passed for an attempt, and a steady rank lost up to 2,000 pairs. An attempt that gets no slots is missed, as before.
+
+**Ended** by [being told](../repeated-steps.md), in place of the guesses above.

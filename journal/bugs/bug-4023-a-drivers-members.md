@@ -15,3 +15,5 @@
 **Test.** `test_a_driver_runs_one_member_after_another_in_one_process`.
 
 **Why that stays.** A member whose exception is caught makes the same calls into ADIOS2 as one that ends well, since a `with` block or a destructor closes its files either way, and the process's status is 0. And SST carries nothing of a writer's environment: a stream that is opened again for the next member is the same as one for the next phase. In both cases the program would have to say more than it does, which is a new interface and no fix.
+
+**Ended** by [being told](../repeated-steps.md), in place of the guesses above.

@@ -13,3 +13,5 @@
 **What is left.** Nothing of ours runs in a simulation that is started by hand without `headrace guard`, that is linked with no dynamic loader, or whose `mpirun` drops `LD_PRELOAD`. Its ports stay open.
 
 **Test.** `tests/hostile/test_gate.py`, across two network namespaces, and `tests/hostile/test_all_that_is_held.py`.
+
+**Ended:** [the bridge now refuses](../gate.md#a-bridge-refuses-a-writer-that-the-gate-does-not-protect) a writer whose first rank is not behind the gate.

@@ -6,7 +6,7 @@ from collections import deque
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
-from typing import Literal, Any, NamedTuple, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.native import atomics

@@ -24,7 +24,7 @@ series.close()
 
 def check(tmp):
     sst = {"MarshalMethod": "BP"} if _rig.IS_CONTROL else {}
-    got = _rig.through_bridge(tmp, WRITER, {"f": {"take": ["rho"]}}, sst=sst)
+    got = _rig.through_bridge(tmp, WRITER, {"f": {"take": ["rho"]}}, top={"may_block_writer": True}, sst=sst)
     if not got.samples:
         return 2, got.gist()
     labels = got.samples[0]["attributes"]["rho"].get("axisLabels")
