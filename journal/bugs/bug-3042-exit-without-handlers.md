@@ -8,6 +8,6 @@
 
 **Options and wrong guesses.** It is open. To close at the last `Close` would end a program that opens a file for each step. The status goes only to the parent, and a feeder that read it from `/proc` would race with that parent's `wait`. What remains is to patch the host program's calls of `_exit`, which was judged a greater risk to a simulation than a wrong word in the ledger.
 
-**Test.** `tests/known/twins/forked_child_never_finishes.py` shows it.
+**Test.** `test_a_rank_that_leaves_unseen_has_died_only_if_it_had_a_file_open`, since the end below.
 
 **Ended** by [being told](../repeated-steps.md), in place of the guesses above.

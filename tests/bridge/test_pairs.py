@@ -27,7 +27,7 @@ with adios2.Stream(io, name, "w") as stream:
             stream.write("u", np.full((rows, 4), value, "u1"), *place, [rows, 4])
         stream.end_step()
 """
-PAIRS = "[kinds.k]\ntile = [4, 4]\ntarget_after = 1"
+PAIRS = "step = '@count'\n[kinds.k]\ntile = [4, 4]\ntarget_after = 1"
 
 
 def write(rig, steps, stream="stream", bridges=1):

@@ -15,7 +15,7 @@ from headrace.core.columns import parse_attributes
 from headrace.core.stored.records import RankClosed
 from headrace.launch.rundir import create_run
 from tests.bridge.rig import LOOPBACK
-from tests.bridge.test_harm import KINDS, alone, with_writer
+from tests.bridge.test_harm import KINDS, ONE_STREAM_AFTER_ANOTHER, alone
 from tests.producer.rig import World
 from tests.system.rig import ENV, PATIENCE_S
 
@@ -130,7 +130,12 @@ def test_a_bridge_does_not_count_the_steps_of_a_stream_that_nobody_else_reads(ri
 def test_in_an_ensemble_a_stream_that_is_opened_again_may_be_another_members(rig, same_member):
     rig.directory.mkdir(0o700)
     create_run(rig.directory, {"simulation": {"ranks_per_member": 1}})
-    command = with_writer(rig, "\n", "\n", kinds=f"same_member = {same_member}\n{KINDS}")
+    writer = [sys.executable, "-c", ONE_STREAM_AFTER_ANOTHER, str(rig.root / "stream"), json.dumps(LOOPBACK)]
+    command = [
+        *rig.bridge(f"same_member = {same_member}\n{KINDS}"),
+        "--writer",
+        shlex.join([*writer, *"\n\n"]),
+    ]
     bridge = rig.start([*command, "--run", rig.directory], stderr=subprocess.PIPE)
     code = bridge.wait(PATIENCE_S)
     assert code == 0 if same_member == "true" else code == 2 and "same_member" in bridge.stderr.read()

@@ -179,7 +179,8 @@ def as_outputs(told, outputs):
     """An output is an IO's name, a step and calls. Returns the IOs, their calls, and those to close them."""
     outputs = [f"{one} ".split(" ", 2) for one in outputs]
     other = {"kinds.other.take": "b", "kinds.other.tile": "1, 1024", "kinds.other.optional": "true"}
-    own = PAIRS | other | {"kinds.k.take": "a"} | ({"repeated_step": told} if told else {})
+    own = PAIRS | other | {"kinds.k.take": "a", "kinds.k.optional": "true"}
+    own |= {"repeated_step": told} if told else {}
     ios = {name: own for name, *_ in [*outputs, ["output"]]}
     calls = [f"io {name} begin integer n {step} {puts} end" for name, step, puts in outputs]
     return ios, " ".join(calls), " close ".join(f"io {name}" for name in ios)

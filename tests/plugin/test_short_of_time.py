@@ -24,7 +24,9 @@ def write(
     return rig.finish(running), int(allocations)
 
 
-@pytest.mark.parametrize("pairs", [{}, {"kinds.k.target_after": "1"}], ids=["tiles", "pairs"])
+@pytest.mark.parametrize(
+    "pairs", [{}, {"kinds.k.target_after": "1", "step": "@count"}], ids=["tiles", "pairs"]
+)
 def test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_fits(rig, pairs):
     steps, blocks = 52, 25
     ledger, _ = write(rig, TILES | pairs, steps=steps, variables=4, blocks=blocks, work_s=0.01)

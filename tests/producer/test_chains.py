@@ -115,7 +115,7 @@ def test_every_box_of_a_step_is_copied_for_rows_that_may_have_moved_into_it(worl
         struct.pack_into("d", memory, 8 * ring.KEEP_RATE, 0.0)
         for step in (1, 2, 3):
             boxes = [np.arange(4) + 1000 * step + 100 * box for box in range(2)]
-            assert not any(out.put(step, "k", id=ids).kept for ids in boxes)
+            assert not any(out.put(step, "k", part=at, id=ids).kept for at, ids in enumerate(boxes))
             assert [memory.find(ids.tobytes()) > 0 for ids in boxes] == [step < 3] * 2
 
 
@@ -128,9 +128,9 @@ def test_under_a_low_keep_rate_a_kept_particle_is_found_in_whichever_box_it_move
     out.declare("ions", bunch=8, match="id", target_after=2)
     for step in range(80):
         steps.append({"id": random.permutation(40), "x": random.random(40)})
-        for rows in np.array_split(np.arange(40), random.integers(1, 7)):
+        for part, rows in enumerate(np.array_split(np.arange(40), random.integers(1, 7))):
             box = {name: values[rows] for name, values in steps[-1].items()}
-            puts.append((box, out.put(step, "ions", **box)))
+            puts.append((box, out.put(step, "ions", part=part, **box)))
     kept = [(box, receipt) for box, receipt in puts if receipt.kept and receipt.step < 77]
     assert 0 < len(kept) < len(puts) / 2
     world.until(lambda: all(world.fates(receipt)["staged"] for _, receipt in kept))

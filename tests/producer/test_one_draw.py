@@ -53,12 +53,12 @@ def make_rank(tmp_path, client, request, monkeypatch):
         world.close()
 
 
-def play(out, drain, steps, puts):
+def play(out, drain, steps, puts, numbered=()):
     """`puts` gives a step's kinds, boxes and fields. Returns each block's put and chance, and the drops."""
     sent, dropped = [], Counter()
     for step in range(steps):
         for kind, box, fields in puts(step):
-            out.put(step, kind, origin=(4 * box,), **fields)
+            out.put(step, kind, origin=(4 * box,), **fields, **({"part": box} if kind in numbered else {}))
         for block in drain.blocks():
             sent.append((block.span.put, block.put.chance))
             block.put.answered(block, 5, taken=True)
@@ -84,7 +84,7 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, se
         each = [(kind, box, HEAVY | ids(box)) for kind in BOXES for box in range(BOXES[kind])]
         return random.sample(each, len(each)) if is_shuffled else each
 
-    sent, dropped = play(out, drain, steps.stop + 3, puts)
+    sent, dropped = play(out, drain, steps.stop + 3, puts, ["other"] * (how == BY_ID))
     kept = []
     for kind, boxes in BOXES.items():
         chances = np.array([chance for put, chance in sent if put.kind == kind and put.step in steps])
@@ -117,7 +117,7 @@ def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(make
         out.declare(kind, **BY_ID)
     usual = [("ions", 0, LIGHT), ("electrons", 0, LIGHT)]
     crowded = [*usual, *(("mesh", box, LIGHT) for box in range(4100)), ("ions", 1, LIGHT)]
-    sent, _ = play(out, drain, 3, lambda step: crowded if step == 1 else usual)
+    sent, _ = play(out, drain, 3, lambda step: crowded if step == 1 else usual, ["ions"])
     assert [put.kind for put, _ in sent if not put.step] == ["electrons"]
 
 
@@ -129,7 +129,7 @@ def test_the_keep_rate_breaks_no_window_whose_box_has_become_empty(world):
         drain.source.steer(keep_rate=float(not step), stopped=False)
         return [("beam", box, {"id": np.arange(4 * (box == step % 4))}) for box in range(4)]
 
-    assert [put.step for put, _ in play(out, drain, 5, puts)[0]] == [0]
+    assert [put.step for put, _ in play(out, drain, 5, puts, ["beam"])[0]] == [0]
 
 
 def test_after_steps_with_time_for_few_boxes_the_first_are_not_certain(make_rank, client):

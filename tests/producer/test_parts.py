@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.producer.conftest import each_client
+from tests.producer.rig import each_client
 from tests.producer.test_one_draw import BY_ID, PAIRS
 from tests.producer.test_ring import drained
 

@@ -65,7 +65,7 @@ class WriterNews:
         self._state.steps = steps
 
     def steps_before(self, stream_id: int) -> int | None:
-        """For another bridge of the first one's stream. None if the first does not say, once it has joined."""
+        """For another bridge of the first one's stream. None unless the first says, as it joins."""
         for _ in range(READINGS):
             if (state := self._read()) is None or stream_id in state.steps_before:
                 return state.steps_before[stream_id] if state else None

@@ -32,6 +32,7 @@ class Kinds:
         self.known: dict[str, Known] = {}
         self.declared: dict[str, Declaration] = {}
         self.misdeclared: set[str] = set()  # their arrays were meant to be cut, and must not go in as rows
+        self.has_ids = False  # whether any has rows that are matched by id
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         self._check_kind(kind)
@@ -40,6 +41,7 @@ class Kinds:
             raise ValueError(f"Declare the kind {kind!r} before its first put: now only `origin` may change.")
         if declaration.cut:
             self._check_held_out(declaration.cut)
+            self.has_ids |= declaration.cut.id_field is not None
         self.declared[kind] = declaration
         self.misdeclared.discard(kind)
 

@@ -147,7 +147,9 @@ class Rank:
         if type(step) is not int:
             self._stopwatch.may_sleep(not isinstance(step, PLAIN))
             step = checked_step(step)
-        is_again, values = (False, values) if layout else self._heed_part(step, kind, values)
+        is_again, self._part = False, ""
+        if (self.kinds.has_ids or "part" in values) and not layout:
+            is_again, values = self._heed_part(step, kind, values)
         if not is_again:
             if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
                 return receipt
@@ -301,8 +303,10 @@ class Rank:
         if not (cut and cut.target_after):
             return False, values
         part, values = split_part(values)
-        self._part = "" if part is None and not cut.id_field else f"part {part or 0} {kind}"
-        is_again = step == self.step and self._part != "" and self._part in self._boxes
+        if part is None and not cut.id_field:
+            return False, values
+        self._part = f"part {part or 0} {kind}"
+        is_again = step == self.step and self._part in self._boxes
         if is_again and part is None:
             raise ValueError(
                 f"Number the puts of the kind {kind!r} in step {step}, as `part=0`, `part=1` and so on, and "
