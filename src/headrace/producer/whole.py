@@ -114,7 +114,7 @@ def split_origin(
 
 def split_part(values: Mapping[str, Any]) -> tuple[int | None, Mapping[str, Any]]:
     """A paired put's `part`, and its fields. An array is a field, even one of that name."""
-    if "part" not in values or getattr(values["part"], "ndim", 0):
+    if "part" not in values or getattr(values["part"], "ndim", 0) > 0:
         return None, values
     fields = dict(values)
     given = fields.pop("part")
