@@ -43,4 +43,4 @@ An attempt now ends for all kinds of the process, since a rank may have nothing 
 | A plugin's rank that vanishes has died (3042) | `unknown` if it had no file open. The plugin keeps that in the ring's word for its ending. |
 
 A launcher does not fail for the plugin's `unknown`, since it has that program's status. It still does for a bridge's, which it knows by its `Relayed` rows.
-**Left:** `status` has no state for a member whose end is unknown, and counts it as failed. A writer that changes its member within one stream shows a bridge nothing.
+**Left:** `status` has no state for a member whose end is unknown, and counts it as failed, though `Ledger.members` has one. A writer that changes its member within one stream shows a bridge nothing.

@@ -192,6 +192,8 @@ def test_a_driver_runs_one_member_after_another_in_one_process(rig, how, members
     headrace.stop(rig.directory)
     endings = [ending for _, ending in sorted(rig.finish(running).endings().items())]
     assert endings == (["unknown", "aborted"] if how == "mixed" else ["finished", "finished"])
+    states = [member.state for member in headrace.Ledger.open(rig.directory).members()]
+    assert states == [ending.replace("aborted", "failed") for ending in endings]
     pairs = sorted((s.rank, s.step, s.fields["T"][0], s.fields["target/T"][0]) for s in rig.samples("k"))
     assert pairs == [(0, 0, 0, 1), (0, 1, 1, 2), (1, 0, 10, 11), (1, 1, 11, 12)]
 

@@ -21,7 +21,7 @@ MISHAPS = (Reason.RUN_ENDED, Reason.LINK_LOST, Reason.LOST, Reason.ROLLED_BACK)
 
 class EnsembleMember(NamedTuple):
     member: int
-    state: str  # waiting, running, finished or failed; or not_offered, to a run attached since
+    state: str  # waiting, running, finished, failed or unknown; or not_offered, to a run attached since
     offered: int  # samples, as are the rest
     used: int
     held_out: int
@@ -51,6 +51,9 @@ def ensemble_members(
             counts[settings.member_of(rank)].update(offered=puts.samples, dropped=puts.samples)
     by_state_of_member = members_by_state(settings, rank_states(summary), gone_ranks)
     states = {member: state for state, members in by_state_of_member.items() for member in members}
+    lives = summary.latest_lives().items()
+    known = {settings.member_of(rank) for rank, life in lives if life.ending in ("aborted", "died")}
+    states |= dict.fromkeys(set(by_state_of_member["failed"]) - known, "unknown")
     # Samples can reach the ledger though no record of their rank does.
     states |= {each: "running" for each in counts if states.get(each) in (None, "waiting", "not_offered")}
     return [
