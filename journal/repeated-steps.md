@@ -29,7 +29,7 @@ Its programs cannot be changed, so the word is a parameter, `repeated_step`.
 - **Two values were not enough.** Under `part`, a program with two IOs could no longer do a step again, which worked before. `by_io` keeps that, and pairs local blocks by their IO's name, so parts may come in any order or not at all.
 - **A number for each IO** would mirror the libraries, but cannot describe a further frame of the same IO.
 
-An attempt now ends for all kinds of the process, since a rank may have nothing of one IO in the second. Under `part`, a global block that comes twice is refused.
+An attempt now ends for all kinds of the process, since a rank may have nothing of one IO in the second. At first a rewind still did not, so a rare output that came again after one passed for a further attempt, and cost the other kinds a pair. Under `part`, a global block that comes twice is refused.
 
 ## The same rule elsewhere
 

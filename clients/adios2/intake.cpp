@@ -300,7 +300,6 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 }
 
 void Intake::follow(int64_t step) {
-    rewinds += step < latest_step;
     if (step == latest_step) return;
     begin_step();
     latest_step = step;
@@ -371,7 +370,8 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     return boxes;
 }
 
-bool Intake::is_again(const Kind &kind, const Frame &frame) const {
+bool Intake::is_again(const Kind &kind, const Frame &frame, int64_t step) const {
+    if (step != latest_step) return step < latest_step;
     Repeat told = frame.settings.repeated_step;
     if (!is_in_step() || told == Repeat::part) return false;
     auto earlier = ios.find(frame.io.Name());
@@ -379,10 +379,11 @@ bool Intake::is_again(const Kind &kind, const Frame &frame) const {
     return told == Repeat::attempt || earlier != ios.end();
 }
 
-void Intake::begin_again(int64_t step) {
-    if (step != latest_step) return;
-    rewinds += is_in_step();
+void Intake::go_back_to(int64_t step) {
+    if (latest_step < step) return;
+    rewinds += latest_step > step || is_in_step();
     begin_step();
+    latest_step = step;
 }
 
 void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes) {

@@ -39,9 +39,9 @@ class Intake {
     // Whether the latest step has had a Put of this kind, and it is paired.
     bool is_in_step() const { return parts > 0; }
 
-    // Whether the frame begins another attempt at that step, by what `repeated_step` says.
-    bool is_again(const Kind &kind, const Frame &frame) const;
-    void begin_again(int64_t step);
+    // Whether the frame is of an earlier step or, by what `repeated_step` says, another attempt at the latest.
+    bool is_again(const Kind &kind, const Frame &frame, int64_t step) const;
+    void go_back_to(int64_t step); // what it has had of that step, or later ones, is thrown away
     void note_io(const Frame &frame, bool had_puts) { ios[frame.io.Name()] |= had_puts; }
 
     // Gives the boxes identities that no thrown-away step's have, nor those of this step's other parts.

@@ -135,9 +135,10 @@ double Process::gathering_allowance_s(const Settings &settings) const {
 // A rank sees only its own blocks, so it cannot tell what the others do in a step that comes again.
 void Process::follow(const Frame &frame, int64_t step) {
     const auto &kinds = frame.settings.kinds;
+    auto is_again = [&](const Kind &kind) { return intakes[kind.name].is_again(kind, frame, step); };
+    if (std::any_of(kinds.begin(), kinds.end(), is_again))
+        for (auto &entry : intakes) entry.second.go_back_to(step);
     for (const Kind &kind : kinds) intakes[kind.name].follow(step);
-    if (std::any_of(kinds.begin(), kinds.end(), [&](auto &kind) { return intakes[kind.name].is_again(kind, frame); }))
-        for (auto &entry : intakes) entry.second.begin_again(step);
     for (const Kind &kind : kinds)
         if (frame.settings.repeated_step == Repeat::untold && intakes[kind.name].is_in_step())
             throw Mistake("Step " + std::to_string(step) + " comes again after the kind " + quoted(kind.name) +

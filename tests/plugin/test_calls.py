@@ -249,6 +249,20 @@ def test_a_step_that_comes_again_is_never_guessed_at(rig, told, again):
     assert "`repeated_step`" in refusal(rig, ios.pop("output"), f"{calls} {closing}", **ios)
 
 
+def test_a_rare_output_that_comes_again_after_a_rewind_is_no_further_attempt(rig):
+    ios = {
+        name: {"step": "n", f"kinds.{name}.tile": "1, 1024", f"kinds.{name}.target_after": every}
+        for name, every in [("output", "1"), ("rare", "2")]
+    }
+    calls = [
+        f"io {io} begin integer n {value % 10} put a 1 {value} end"
+        for value in (1, 2, 11, 12, 13, 14)
+        for io in list(ios)[: 2 - value % 2]
+    ]
+    pairs = [("output", 1, 2), ("output", 1, 12), ("output", 2, 13), ("output", 3, 14), ("rare", 2, 14)]
+    assert run_ios(rig, ios, " ".join(calls), "io rare close io output") == pairs
+
+
 def test_pairs_are_not_made_of_counted_steps_unasked(rig):
     assert "set it to @count" in refusal(rig, ROW | {"kinds.k.target_after": "1"}, "begin put a 1 0 end")
 
