@@ -159,7 +159,7 @@ def iteration(step):
     return f"at /data/{step}/meshes/a 1 0 1 {step}"
 
 
-def run_ios(rig, ios, calls, closing=""):
+def run_ios(rig, ios, calls, closing="", rewinds=0):
     """Returns the kind, step and last field of each sample. One must arrive before the `closing` calls."""
     running = rig.serve(1)
     writer = rig.rank(0, rig.built / "calls", rig.xml(0, **ios))
@@ -167,7 +167,7 @@ def run_ios(rig, ios, calls, closing=""):
     until(lambda: rig.notes.read("sample"))
     writer.write(line=f"{closing} ack")
     assert writer.close() == ""
-    assert list(rig.finish(running).endings().values()) == ["finished"]
+    assert sorted(rig.finish(running).endings().values()) == ["finished", *["rewound"] * rewinds]
     return sorted(
         (kind, sample.step, sample.fields[max(sample.fields)].max())
         for kind in ("k", *ios)
@@ -260,7 +260,7 @@ def test_a_rare_output_that_comes_again_after_a_rewind_is_no_further_attempt(rig
         for io in list(ios)[: 2 - value % 2]
     ]
     pairs = [("output", 1, 2), ("output", 1, 12), ("output", 2, 13), ("output", 3, 14), ("rare", 2, 14)]
-    assert run_ios(rig, ios, " ".join(calls), "io rare close io output") == pairs
+    assert run_ios(rig, ios, " ".join(calls), "io rare close io output", rewinds=1) == pairs
 
 
 def test_pairs_are_not_made_of_counted_steps_unasked(rig):
