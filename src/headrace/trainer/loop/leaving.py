@@ -33,6 +33,7 @@ class Closer:
         self._timeout_s = parts.run.config.training.leave_timeout_s
         self.failure: HeadraceError | None = None  # why it left with something unsaved
         self.has_final_version = False
+        self.is_ok = False  # the script has said that an exception at hand is no failure
         self._entry = left_open.OpenTrainer(parts.run, parts.access, optimizer, self.close)
         left_open.trainers.add(self._entry)
         atexit.register(self._close_at_exit)
@@ -170,8 +171,9 @@ class Closer:
         parts, driver, machine, link = self._parts, self._driver, self._driver.machine, self._link
         wait = ending.LeavingWait(self._timeout_s, parts.replica.state_bytes, parts.node)
         driver.hands_off = self._access.is_model_in_use()
-        machine.departure.has_failed = ending.is_crashing()
-        parts.outstanding.abandon_all("crashed" if machine.departure.has_failed else "unused")
+        is_crashing = ending.is_crashing()
+        machine.departure.has_failed = is_crashing and not self.is_ok
+        parts.outstanding.abandon_all("crashed" if is_crashing else "unused")
         driver.leave()
         why = ""
         refusal: HeadraceError | None = None

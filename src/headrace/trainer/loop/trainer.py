@@ -337,10 +337,11 @@ class Trainer:
         the loop ends.
 
         Args:
-            ok: In a team, a `close` with an exception at hand, as in an `except` or a `finally`, makes the
-                team's loops raise. With `ok=True` they end with no error.
+            ok: A `close` with an exception at hand, as in an `except` or a `finally`, is a failure: a team's
+                loops raise, and training on that it ends is cut short. `ok=True` says that it is none.
         """
         if ok:
+            self._leaving.is_ok = True
             self._team.note_ok()
         self._leaving.close()
 
