@@ -223,9 +223,7 @@ class Checks:
             for part in (part for gradient in step.gradients for part in gradient.parts):
                 priorities = range(part.span.lo, part.span.hi)
                 used[part.span.put].update(priorities)
-                fresh.update(
-                    (part.span.put, priority) for priority in priorities if part.fresh and not part.is_carried
-                )
+                fresh.update((part.span.put, priority) for priority in priorities if part.fresh)
         for (put_id, priority), times in fresh.items():
             if times > 1:
                 yield f"priority {priority} of {put_id} was trained on as fresh {times} times"
@@ -358,7 +356,7 @@ class Checks:
         for number, step in steps.items():
             own: Counter[bool] = Counter()
             for part in (part for gradient in step.gradients for part in gradient.parts):
-                own[part.fresh] += len(part.span)
+                own[part.is_recorded] += len(part.span)
             if (claimed := sum(b.fresh for b in self._truth.decided[number].partials)) != own[True]:
                 yield f"version {number} claims {claimed} fresh samples, and has {own[True]}"
             counts += own

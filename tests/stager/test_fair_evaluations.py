@@ -88,14 +88,20 @@ class Node:
 
     def evaluation(self, want):
         self.session = Session(want)
-        return self.buffer.answer(self.session, WantEvalBatch(0, want.size), {}).ref
+        return self.buffer.answer(self.session, WantEvalBatch(0, want.size), {}).refs
 
     def score(self, want, hard):
-        parts = self.evaluation(want).parts
-        samples = [(part.span.put, at) for part in parts for at in range(part.span.lo, part.span.hi)]
-        assert len(set(samples)) == len(samples) <= want.size and len({part.chance for part in parts}) == 1
-        loss = fmean(put in hard for put, _ in samples)
-        self.buffer.answer(self.session, EvalLoss(0, loss, (("same", loss, len(samples)),)), {})
+        refs = self.evaluation(want)
+        batches = [
+            [(part.span.put, at) for part in ref.parts for at in range(part.span.lo, part.span.hi)]
+            for ref in refs
+        ]
+        assert len(set().union(*batches)) == sum(map(len, batches)) and max(map(len, batches)) <= want.size
+        assert len({part.chance for ref in refs for part in ref.parts}) == 1
+        losses = [fmean(put in hard for put, _ in samples) for samples in batches]
+        results = [(loss, (("same", loss, len(own)),)) for loss, own in zip(losses, batches, strict=True)]
+        self.buffer.answer(self.session, EvalLoss(0, results), {})
+        self.scored = [sample for samples in batches for sample in samples]
         return self.buffer._scores.pop()
 
 
@@ -192,22 +198,30 @@ def test_no_regular_stream_makes_a_draw_of_one_step_or_one_box(ranks, boxes, ste
 def test_an_evaluation_keeps_to_the_loops_bytes_in_each_share(max_bytes, shares):
     node = in_one_era(*STREAMS["a few large ones"], 0)
     for _ in range(100):
-        parts = node.evaluation(WantBatch(48 * shares, max_bytes * shares, shares=shares)).parts
-        sizes = [sum(stop - start for start, stop in part.extents) for part in parts]
-        assert dealable(sizes, shares, 48, max_bytes) == len(sizes) > 0
+        for ref in node.evaluation(WantBatch(48 * shares, max_bytes * shares, shares=shares)):
+            sizes = [sum(stop - start for start, stop in part.extents) for part in ref.parts]
+            assert dealable(sizes, shares, 48, max_bytes) == len(sizes) > 0
         draws = node.buffer.draw_for_follower(1000, max_bytes)
         assert len(draws) == 1 or 0 < sum(draw.nbytes for draw in draws) <= max_bytes
 
 
-def test_a_score_names_no_step_beyond_those_that_were_held_out():
-    node = Node(8, 0).take([Put(at, 0, 9, False) for at in range(50, 60)])
-    node.buffer.reservoir.follow([Era(samples=(9000, 90), steps=(0, 999))], 1)
-    assert node.score(WantBatch(8), set()).steps == ((STEPS[50], STEPS[59]),)
+def test_a_score_names_just_the_steps_of_its_samples():
+    node = Node(8, 0).take([Put(at, 0, 9, False) for at in range(50, 150)])
+    node.buffer.reservoir.follow([Era(samples=(9000, 900), steps=(0, 999))], 1)
+    named = {step for first, last in node.score(WantBatch(8), set()).steps for step in range(first, last + 1)}
+    assert named == {put.step for put, _ in node.scored}
+
+
+@pytest.mark.parametrize(("size", "trainers", "samples"), [(1, 1, 16), (3, 1, 18), (2, 4, 4), (32, 1, 32)])
+def test_the_trainers_together_score_enough_samples_in_batches_of_their_size(size, trainers, samples):
+    node = in_one_era(*STREAMS["even"], 0)
+    node.buffer.reservoir.consumers = trainers
+    assert node.score(WantBatch(size), set()).samples == samples
 
 
 def test_an_evaluation_has_the_fields_of_a_kind_that_it_did_not_draw():
     node = Node(8, 0).take([Put(0, 0, 1000, False), Put(0, 0, 1, False, kind="rare")])
-    assert all(node.evaluation(WantBatch(2)).schemas.keys() == {"a", "rare"} for _ in range(10))
+    assert all(ref.schemas.keys() == {"a", "rare"} for ref in node.evaluation(WantBatch(2)))
 
 
 def test_an_era_whose_few_samples_have_all_been_let_go_can_be_merged():
@@ -217,4 +231,4 @@ def test_an_era_whose_few_samples_have_all_been_let_go_can_be_merged():
     node.buffer.reservoir.follow(eras_of(early, []), 1)
     assert not node.take(late).buffer.reservoir.strata[0].blocks
     node.buffer.reservoir.follow([*eras_of(early + late), Era(2)], 1000)
-    assert node.evaluation(WantBatch(2)).parts
+    assert node.evaluation(WantBatch(2))[0].parts

@@ -34,7 +34,7 @@ def sit(model, evaluate, version=20):
     driver.connected(sent.append, NOTHING, pins=False)
     driver.want(4)
     driver.on_message(Keep(20, replica.digest()), NOTHING)
-    driver.on_message(EvalBatch(version, BatchRef(0, [], {})), NOTHING)
+    driver.on_message(EvalBatch(version, [BatchRef(0, [], {})]), NOTHING)
     return [message for message in sent if isinstance(message, EvalLoss)]
 
 

@@ -20,7 +20,7 @@ from headrace.cli.follow import follow
 from headrace.client.exits import EXITS_FILE, STOP_FILE
 from headrace.client.training_order import ORDERS_DIRECTORY
 from headrace.core.errors import HeadraceError
-from headrace.core.stored.eras import describe_steps
+from headrace.core.stored.eras import describe_scored
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
 from headrace.launch.local import LocalRun
@@ -128,7 +128,7 @@ def _show_result(ledger: "headrace.Ledger", directory: Path, console: Console) -
         first, last = scores[0], scores[-1]
         console.print(
             f"Held-out loss during the run: {first.loss:.4f} at version {first.version}, "
-            f"{last.loss:.4f} at version {last.version}, on steps {describe_steps(last.steps)}."
+            f"{last.loss:.4f} at version {last.version}, on {describe_scored(last.samples, last.steps)}."
         )
     model, _, _ = surrogate.build(SEED, rounds=1)
     untrained = evaluate.score(model, SEED)

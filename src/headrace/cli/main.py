@@ -373,7 +373,9 @@ def export(
     version: Annotated[
         int | None, Option(min=0, metavar="N", help="One that `headrace checkpoints` lists, not the latest.")
     ] = None,
-    best: Annotated[bool, Option("--best", help="By held-out loss, or by training.best_by.")] = False,
+    best: Annotated[
+        bool, Option("--best", help="On the same held-out samples, or by training.best_by.")
+    ] = False,
     follow: Annotated[
         bool, Option("--follow", help="Replace the file with the newest weights, until the run closes.")
     ] = False,

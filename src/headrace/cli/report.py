@@ -11,7 +11,7 @@ from rich.table import Column, Table
 
 import headrace
 from headrace.core.errors import HeadraceError
-from headrace.core.stored.eras import describe_forgotten, describe_steps
+from headrace.core.stored.eras import describe_forgotten, describe_scored
 from headrace.ledger.fates import ANY_RANK
 
 MOST_SHOWN = 20
@@ -111,7 +111,8 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
 
 def _tell_of_the_past(ledger: "headrace.Ledger", status: Mapping[str, Any], console: Console) -> None:
     for last in [score for score in ledger.held_out_losses() if score.survives and score.steps][-1:]:
-        console.print(f"The last held-out loss is {last.loss:.4g}, on steps {describe_steps(last.steps)}.")
+        scored = describe_scored(last.samples, last.steps)
+        console.print(f"The last held-out loss is {last.loss:.4g}, on {scored}.")
     for phrase in describe_forgotten(status):
         console.print(f"Forgotten: {phrase}.", style="yellow")
     for sentence in status.get("carry_over_errors", ()):

@@ -159,6 +159,7 @@ class Broadcaster(Receiver):
         admission: Admission,
         leave_answers: dict[int, LeaveAnswer],
         carry_over_s: float,
+        is_saving: bool,
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -244,6 +245,7 @@ class Broadcaster(Receiver):
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
+                    is_saving=is_saving,
                     founding=commit_log.pointer.lineage,
                     earlier=commit_log.pointer.earlier,
                     terms=commit_log.pointer.terms,

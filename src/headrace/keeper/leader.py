@@ -557,6 +557,7 @@ class Leader:
                 self._admission,
                 self._leavers.answers,
                 self._config.staging.carry_over_s,
+                checkpoints.commits.is_under_way,
             )
 
     def _answer(self, link: Link, history: bool) -> None:

@@ -24,6 +24,7 @@ HELD, DOUBTED = 3, 4  # the process
 # releases left that 0, and had a second kind for a use that was undone.
 SHRUNK, UNDONE = 5, 6
 REASONS = list(Reason)
+FROM_A_SAVE = 1  # the `hop` of a use that was not fresh: that of a saved sample after a retrain
 
 COLUMNS = {
     "put": np.int32,

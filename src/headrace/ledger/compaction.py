@@ -74,7 +74,7 @@ def shrink(claims: Claims, forks: list[int]) -> Claims:
     values[is_use] = np.array(forks)[np.searchsorted(forks, values[is_use])]
     winners = pieces.first_cover(finals)
     what = np.append(whats[finals], -1)[winners]
-    add_runs(what >= 0, what, np.append(values[finals], 0)[winners], zeros)
+    add_runs(what >= 0, what, *(np.append(each[finals], 0)[winners] for each in (values, claims.hop)))
 
     # Totals and bias count the samples that reached a feeder or a stager. A use says that by itself. For
     # the others it is said by a claim with no process, which the final claim on the same priorities
@@ -149,8 +149,7 @@ def _forks(facts: Facts, pointer: CommitPointer) -> list[int]:
     kept = (each.version for each in pointer.history)
     # The archive may not have come to the latest retrains yet.
     left = (first - 1 for each in pointer.history for first, _ in each.commit.retraining.undone if first)
-    closes = (each for each in facts.summary.closed_at if each > 0)  # the audit must tell the jobs apart
-    return sorted({*filter(None, named), *kept, *left, *closes, facts.summary.committed})
+    return sorted({*filter(None, named), *kept, *left, facts.summary.committed})
 
 
 def _shrunk(

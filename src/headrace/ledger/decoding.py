@@ -6,7 +6,7 @@ Python decodes whatever it leaves. The claims are then the same, and take many t
 """
 
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from importlib import import_module
 from importlib.util import find_spec
 from typing import NamedTuple
@@ -21,6 +21,7 @@ from headrace.ledger.claims import (
     COLUMNS,
     DOUBTED,
     DROPPED,
+    FROM_A_SAVE,
     HELD,
     HELD_OUT,
     PUT_WEIGHT,
@@ -82,17 +83,23 @@ class ClaimsBuilder:
     def weight(self) -> int:
         return self._in_columns + len(self._packed) // _CLAIM.size + PUT_WEIGHT * len(self._numbers)
 
-    def decode(self, items: Sequence[Packed], in_background: bool = False) -> Iterator[Decoded]:
+    def decode(
+        self, items: Sequence[Packed], in_background: bool = False, carried: Mapping[int, int] | None = None
+    ) -> Iterator[Decoded]:
         """Gives a result for each item. One that makes no sense adds no claims.
 
+        `carried` has the `PartialSum.carried_spans` of each receipt with any, by its place among the items.
         Claims are added only as the results are taken, so take all of one call's before any of the next's.
         """
+        carried = carried or {}
+        # The native decoder knows nothing of those, and leaves to Python an item that makes no sense to it.
+        plain = [(b"?", None) if place in carried else item for place, item in enumerate(items)]
         if not in_background:
-            return self._results(items, lambda: _decode_natively(items, self._only_rank))
+            return self._results(items, carried, lambda: _decode_natively(plain, self._only_rank))
         thread = ReadingThreads(1)
-        runs = thread.submit(_decode_natively, items, self._only_rank)
+        runs = thread.submit(_decode_natively, plain, self._only_rank)
         thread.shutdown(wait=False)
-        return self._results(items, runs.result)
+        return self._results(items, carried, runs.result)
 
     def build(self, first_arrival: int) -> Claims:
         """Nothing can be added after this."""
@@ -112,15 +119,17 @@ class ClaimsBuilder:
             return Claims.merged([claims])
         return claims
 
-    def _results(self, items: Sequence[Packed], runs: Callable[[], list[NativeRun]]) -> Iterator[Decoded]:
+    def _results(
+        self, items: Sequence[Packed], carried: Mapping[int, int], runs: Callable[[], list[NativeRun]]
+    ) -> Iterator[Decoded]:
         done = 0
         for run in runs():
             yield from self._add_run(run)
             done += len(run.said) + 1
             if done <= len(items):
-                yield self._decode_in_python(*items[done - 1])
-        for item in items[done:]:
-            yield self._decode_in_python(*item)
+                yield self._decode_in_python(*items[done - 1], carried.get(done - 1, 0))
+        for place in range(done, len(items)):
+            yield self._decode_in_python(*items[place], carried.get(place, 0))
 
     def _add_run(self, run: NativeRun) -> Iterator[Decoded]:
         if not run.said:
@@ -145,15 +154,15 @@ class ClaimsBuilder:
         for result in results:
             yield self._take_claims(result) if result and isinstance(result, list) else result
 
-    def _decode_in_python(self, packed: bytes, version: int | None) -> Decoded:
+    def _decode_in_python(self, packed: bytes, version: int | None, carried_spans: int) -> Decoded:
         try:
             if version is None:
                 return self._take_claims(records.unpack_rows(packed))
             spans = records.unpack_spans(packed) if packed else []
         except ValueError as error:
             return error
-        for span in spans:
-            self._add(span, USED, version)
+        for place, span in enumerate(spans):
+            self._add(span, USED, version, FROM_A_SAVE if place >= len(spans) - carried_spans else 0)
         return sum(span.hi - span.lo for span in spans)
 
     def _unpack(self) -> None:

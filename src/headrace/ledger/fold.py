@@ -23,7 +23,7 @@ from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import PutId
 from headrace.core.stored import records
-from headrace.core.stored.migrations import FORMAT, NAMES_SAVES
+from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.ledger.decoding import ClaimsBuilder, Decoded, Packed
 
@@ -114,8 +114,6 @@ class Summary(Struct):
     unread_at: dict[int, int] = field(default_factory=dict)
     found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
     met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
-    closed_at: list[int] = field(default_factory=list)  # the latest version at each close
-    exact_uses_from: int | None = None  # the first version that no save of format 6 can have a use of
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -176,6 +174,7 @@ class Chunk(Struct):
     segments: list[tuple[int, list[Admitted]]] = field(default_factory=list)  # with their numbers
     # Each new event batch, and a receipt for each partial sum.
     packed: list[Packed] = field(default_factory=list)
+    carried: dict[int, int] = field(default_factory=dict)  # see ClaimsBuilder.decode
     nbytes: int = 0
 
     def add_packed(self, data: bytes, version: int | None) -> None:
@@ -206,19 +205,17 @@ class Fold:
     def add(self, segment: records.Segment) -> None:
         """Give each segment once, in order. The summary, events and claims are whole only after `finish`."""
         chunk = self._chunk
-        if self._summary.exact_uses_from is None and segment.format >= NAMES_SAVES:
-            versions = (entry.decision.version for entry in segment.entries if isinstance(entry, Version))
-            self._summary.exact_uses_from = next(versions, None)
         chunk.segments.append((segment.number, [*filter(None, map(self._admit, segment.entries))]))
         if chunk.nbytes >= CHUNK_BYTES or len(chunk.segments) >= CHUNK_SEGMENTS:
             if len(self._decoding) >= min(MOST_THREADS, len(os.sched_getaffinity(0))):
                 self._apply(*self._decoding.popleft())
-            self._decoding.append((chunk, self.claims.decode(chunk.packed, chunk.nbytes >= CHUNK_BYTES)))
+            is_large = chunk.nbytes >= CHUNK_BYTES
+            self._decoding.append((chunk, self.claims.decode(chunk.packed, is_large, chunk.carried)))
             self._chunk = Chunk()
 
     def finish(self) -> None:
         chunk, self._chunk = self._chunk, Chunk()
-        self._decoding.append((chunk, self.claims.decode(chunk.packed, bool(self._decoding))))
+        self._decoding.append((chunk, self.claims.decode(chunk.packed, bool(self._decoding), chunk.carried)))
         while self._decoding:
             self._apply(*self._decoding.popleft())
 
@@ -234,6 +231,8 @@ class Fold:
             return None
         if isinstance(entry, Version):
             for partial in entry.partials:
+                if partial.carried_spans:
+                    self._chunk.carried[len(self._chunk.packed)] = partial.carried_spans
                 self._chunk.add_packed(
                     partial.receipt or known.receipts.get(partial.id, b""), entry.decision.version
                 )
@@ -295,7 +294,6 @@ class Fold:
         elif isinstance(entry, PhaseChange):
             known.phase = entry.phase
             if entry.phase is Phase.CLOSED:
-                known.closed_at.append(known.latest)
                 known.left_at_close.update(known.names)
                 known.gone_at = dict.fromkeys(known.feeders, known.segment) | known.gone_at
 

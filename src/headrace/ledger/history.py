@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from headrace.core.stored import records
-from headrace.core.stored.eras import Steps
+from headrace.core.stored.eras import Portion, Steps
 from headrace.ledger.facts import Facts
 from headrace.ledger.fold import Summary
 
@@ -46,9 +46,10 @@ class HeldOutLoss(NamedTuple):
     loss: float  # the mean over all trainers' evaluations at that version
     samples: int
     survives: bool
-    steps: tuple[
-        Steps, ...
-    ]  # the stretches that the samples were drawn from; empty in an older release's run
+    steps: tuple[Steps, ...]  # those of its samples: see Evaluated
+    missing: (
+        tuple[Portion, ...] | None
+    )  # held out, but forgotten or left out. None in an older release's run.
 
 
 class NamedScore(NamedTuple):
@@ -64,8 +65,8 @@ class Survivors:
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
         self.has_begun_anew = False  # a retrain has left out all that came before it
-        self._summary, self._at_forks = summary, dict[int, Survivors]()
-        self.forks, self.closes = [run.first for run in summary.versions], summary.closed_at
+        self._summary = summary
+        self.forks = [run.first for run in summary.versions]
         self.retrains = [run.first for run in summary.versions if run.continues is not None]
         trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
         for run in reversed(summary.versions):
@@ -87,17 +88,6 @@ class Survivors:
 
     def retrain_before(self, version: int) -> int:
         return max((each for each in self.retrains if each < version), default=-1)
-
-    def is_undone_by(self, use: int, version: int) -> bool:
-        """Whether that earlier version is outside this one's history."""
-        fork = self.forks[bisect_right(self.forks, version) - 1]
-        if fork not in self._at_forks:
-            self._at_forks[fork] = Survivors(self._summary, fork)
-        return use < fork and use not in self._at_forks[fork]
-
-    def is_saved_roughly(self, use: int) -> bool:
-        """Format 6 saved only a block's last use, which then stands for all of its samples."""
-        return self._summary.exact_uses_from is None or use < self._summary.exact_uses_from
 
     def latest_up_to(self, version: int) -> int:
         return max((min(each[-1], version) for each in self._ranges if each.start <= version), default=0)
@@ -183,7 +173,9 @@ class History:
 
     def held_out_losses(self) -> list[HeldOutLoss]:
         return [
-            HeldOutLoss(version, score.loss, score.samples, self.surviving.stands(version), score.steps)
+            HeldOutLoss(
+                version, score.loss, score.samples, self.surviving.stands(version), score.steps, score.missing
+            )
             for version, score in sorted(self.scores.items())
             if version <= self.latest  # an event batch can be filed ahead of its version
         ]

@@ -338,7 +338,7 @@ class Ledger:
         return self.history.hyperparameters()
 
     def held_out_losses(self) -> list[HeldOutLoss]:
-        """`(version, loss, samples, survives, steps)` for each version that was evaluated."""
+        """`(version, loss, samples, survives, steps, missing)` for each version that was evaluated."""
         return self.history.held_out_losses()
 
     def scores(self) -> list[NamedScore]:

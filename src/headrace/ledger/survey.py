@@ -3,7 +3,7 @@
 It keeps a little for each rank and step, and nothing for a put.
 """
 
-from bisect import bisect, bisect_left, bisect_right
+from bisect import bisect, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cache
@@ -186,46 +186,44 @@ def _add_in_order(siblings: list[PutId], put: PutId) -> PutId | None:
 def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tuple[int, str]]:
     """What is wrong with a contested put, if anything: a row may repeat, and so may a use after a retrain."""
     rows = np.flatnonzero(claims.put == place)
-    columns = (column[rows].tolist() for column in (claims.lo, claims.hi, claims.what, claims.value))
+    columns = (
+        column[rows].tolist() for column in (claims.lo, claims.hi, claims.what, claims.value, claims.hop)
+    )
     used, survivors, dropped, held_out = BitMap(), BitMap(), BitMap(), []
     between_retrains: defaultdict[int, BitMap] = defaultdict(BitMap)
     between_forks: defaultdict[int, BitMap] = defaultdict(BitMap)
     by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
     own = list(zip(*columns, strict=True))
 
-    uses = [(lo, hi, at) for lo, hi, what, at in own if what in (says.USED, says.SHRUNK)]
-    closes_and_forks = sorted({*surviving.forks, *surviving.closes})
-
     @cache
-    def earlier_uses(version: int) -> tuple[BitMap, BitMap]:
-        """The samples used before the last retrain, and those that any stager may redo from a file."""
-        retrain, retrained, carried = surviving.retrain_before(version), BitMap(), BitMap()
-        for lo, hi, at in uses:
-            retrained.add_range(lo, hi if at < retrain else lo)
-        for close in (each for each in surviving.closes if each < version):
-            # A file of that close has a sample to redo only if it shows no use that is in the history.
-            saved, standing = BitMap(), BitMap()
-            for lo, hi, at in (use for use in uses if use[2] <= close):
-                is_unknown = close < retrain and surviving.is_saved_roughly(at)
-                (saved if is_unknown or surviving.is_undone_by(at, version) else standing).add_range(lo, hi)
-            carried |= retrained & saved - standing
-        return retrained, carried
+    def used_before(retrain: int) -> BitMap:
+        earlier = BitMap()
+        for lo, hi, what, at, _ in own:
+            if what in (says.USED, says.SHRUNK) and at < retrain:
+                earlier.add_range(lo, hi)
+        return earlier
 
-    for lo, hi, what, value in own:
+    for lo, hi, what, value, hop in own:
         if what == says.DROPPED:
             by_reason[says.REASONS[value]].add_range(lo, hi)
         elif what == says.HELD_OUT:
             held_out.append((lo, hi))
         elif what not in (says.HELD, says.DOUBTED):
-            since = closes_and_forks[max(0, bisect_left(closes_and_forks, value) - 1)]
-            retrained, carried = earlier_uses(since + 1)
+            samples, retrained = BitMap(range(lo, hi)), used_before(surviving.retrain_before(value))
+            if hop == says.FROM_A_SAVE:
+                if stray := len(samples - retrained):
+                    yield (
+                        stray,
+                        f"used from a save in {_name_version(what, value)} with no retrain to allow it",
+                    )
+                used |= samples
+                continue
             same_training = between_retrains[bisect(surviving.retrains, value)]
             rivals = [between_forks[bisect(surviving.forks, value)]]
             rivals += [survivors] * use_survives(what, value, surviving)
-            once = BitMap(range(lo, hi)) - carried
             # If a restore erases a second use, the retrain's claim to one is still open.
-            again = same_training.intersection_cardinality(once - retrained)
-            if again := max(again, *(each.intersection_cardinality(once) for each in rivals)):
+            again = same_training.intersection_cardinality(samples - retrained)
+            if again := max(again, *(each.intersection_cardinality(samples) for each in rivals)):
                 yield again, f"used fresh a second time in {_name_version(what, value)}"
             for each in used, same_training, *rivals:
                 each.add_range(lo, hi)

@@ -359,6 +359,7 @@ class Invariants:
             due = self._abandoned if part.is_carried else self._unseen_again
             is_due = due[span.put].contains_range(span.lo, span.hi)
             require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
+            require("I13", not (part.fresh and part.is_carried), "a saved sample is called fresh")
             self._unseen_again[span.put].remove_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
         elif part.fresh:

@@ -160,6 +160,10 @@ class View:
         if needed > self._models.batch_bytes:
             self.make_room_for(Models(batch_bytes=needed))
 
+    def make_room_for_held_out(self, nbytes: int) -> None:
+        if nbytes > max(self._models.held_out_bytes, self.budget.held_out_bytes):
+            self.make_room_for(Models(held_out_bytes=nbytes))
+
     def adopt(self, assignment: Assignment, layout: Layout) -> None:
         moved = layout.epoch != self.layout.epoch
         if moved:

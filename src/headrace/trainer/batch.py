@@ -155,7 +155,7 @@ class Samples:
 
     @cached_property
     def fresh(self) -> NDArray[np.bool_]:
-        """False for each sample that is replayed."""
+        """False for each sample that is replayed, or that an earlier job has saved."""
         return self._each([part.fresh for part in self._parts], np.bool_)
 
     @cached_property

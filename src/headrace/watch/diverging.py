@@ -33,11 +33,16 @@ def figures(
 
 def finding(diverging: dict[str, Any]) -> Finding:
     good = diverging["good_checkpoint"]
-    kept = (
-        "no checkpoint from before is kept" if good is None else f"the last good checkpoint is version {good}"
+    kept = "no checkpoint from before is kept"
+    if good is not None:
+        kept = f"the last checkpoint from before is version {good}"
+    before, now = diverging["good_loss"], diverging["loss"]
+    fold = f"{now / before:.3g}-fold " if before > 0 else ""
+    evidence = (
+        f"the loss rose {fold}since version {diverging['after_version']}, from {before:.3g} to {now:.3g}"
     )
-    evidence = "the loss has gone from {good_loss:.3g} to {loss:.3g} since version {after_version}".format(
-        **diverging
+    advice = (
+        "unless the samples have become that much harder, lower the script's learning rate, and go back with "
+        f"`{diverging['command']}`"
     )
-    advice = f"lower the script's learning rate, and go back with `{diverging['command']}`"
-    return Finding("diverging", "Diverging", f"{evidence}, and {kept}", advice)
+    return Finding("diverging", "The loss has risen", f"{evidence}, and {kept}", advice)

@@ -11,11 +11,11 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.settings.attachments import on_one_stream
 from headrace.core.settings.run import Run
-from headrace.core.stored.records import FileRef
+from headrace.core.stored.records import FileRef, held_out_figures
 from headrace.ledger.source import ask_own
 
 REPLY_S = 0.5
-FIGURES = ("version", "loss", "held_out_loss", "held_out_mean", "held_out_version", "held_out_steps")
+FIGURES = ("version", "loss", *held_out_figures([]))
 
 Row = dict[str, Any]
 

@@ -11,7 +11,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from headrace.core.stored.eras import describe_steps
+from headrace.core.stored.eras import describe_scored
 from headrace.core.stored.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
@@ -152,7 +152,7 @@ def _versions(seen: Overview) -> str:
     losses = {"loss": seen["loss"], "held-out loss": seen.get("held_out_loss")}
     known = "".join(f", {name} {loss:.4g}" for name, loss in losses.items() if loss is not None)
     if steps := seen.get("held_out_steps"):
-        known += f" on steps {describe_steps(steps)}"
+        known += f" on {describe_scored(seen.get('held_out_samples'), steps)}"
     return f"version {seen['version']:,} (committed {seen['committed']:,}){known}"
 
 
@@ -187,7 +187,7 @@ def _runs(runs: list[dict[str, Any]]) -> Iterator[Text]:
     width = max(len(os.path.basename(run["run"])) for run in runs)
     for run in runs:
         loss, steps = run["held_out_loss"], run["held_out_steps"]
-        covers = f" on steps {describe_steps(steps)}" if steps else ""
+        covers = f" on {describe_scored(run.get('held_out_samples'), steps)}" if steps else ""
         parts = [
             f"held-out loss {loss:.4g}{covers}" if loss is not None else "",
             f"version {run['version']:,}" if (run["version"] or 0) > 0 else "",

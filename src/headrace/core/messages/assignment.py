@@ -74,6 +74,7 @@ class RecoveryOrders(Struct, array_like=True):
     founding: int = 0  # CommitPointer.lineage
     earlier: tuple[EarlierRun, ...] = ()  # these two are as in CommitPointer
     terms: tuple[TermStart, ...] = ()
+    is_saving: bool = False  # a checkpoint is on its way to being committed
 
 
 class RunWeights(Struct, frozen=True, array_like=True):

@@ -56,8 +56,13 @@ class Part(Struct, array_like=True, gc=False):
     fresh: bool
     extents: list[tuple[int, int]]  # (start, stop) of each column
     chance: float = 1.0  # that each sample had of being kept
-    is_redone: bool = False  # it is fresh once more, as a retrain has undone its use
-    is_carried: bool = False  # that use was in an earlier job, so another stager may redo it too
+    is_redone: bool = False  # it is to be used once more, as a retrain has undone its use
+    is_carried: bool = False  # that use was in an earlier job. Others may redo it too, so it is not `fresh`.
+
+    @property
+    def is_recorded(self) -> bool:
+        """Whether its use goes in the receipt."""
+        return self.fresh or self.is_carried
 
 
 class BatchRef(Message):
@@ -167,16 +172,15 @@ class WantEvalBatch(Message):
 
 
 class EvalBatch(Message):
-    """Held-out samples, if there are any. They are never trained on."""
+    """Held-out samples, if there are any, in one or more batches. They are never trained on."""
 
     version: int
-    ref: BatchRef
+    refs: list[BatchRef]
 
 
 class EvalLoss(Message):
     version: int
-    loss: float
-    scores: Means = ()
+    results: list[tuple[float, Means]]  # for each batch: its loss, and its other scores
 
 
 class Verdict(Message):

@@ -42,15 +42,18 @@ class Measures(Struct, frozen=True, array_like=True):
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
     weight_size: WeightSize = 0.0
+    is_cut: bool = False  # names were dropped for want of room, so any that it lacks may have been given
 
 
 def pool(parts: Iterable[Measures | None]) -> Measures | None:
-    """A metric's mean is over those who gave it. None stands for nothing, which keeps messages short."""
+    """A metric's mean is over all who gave it, or there is none. None is nothing, to keep messages short."""
     given: dict[str, list[tuple[float, int]]] = {}
     maxima: dict[int, float] = {}
     ranges: dict[int, tuple[int, float, float]] = {}
-    size = 0.0
+    size, cut = 0.0, list[set[str]]()
     for part in filter(None, parts):
+        if part.is_cut:
+            cut.append({name for name, _, _ in part.metrics})
         size = max(size, part.weight_size)
         for name, mean, samples in part.metrics:
             given.setdefault(name, []).append((mean, samples))
@@ -59,11 +62,13 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
         for field, low, high in part.ranges:
             _, least, most = ranges.get(field, (field, low, high))
             ranges[field] = field, min(low, least), max(high, most)
-    metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given))
+    metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(set(given).intersection(*cut)))
+    is_cut = bool(cut) or len(metrics) > MOST_POOLED_METRICS
     if len(metrics) > MOST_METRICS:  # the most widely given come last, so no table drops one that all give
         metrics = tuple(sorted(metrics, key=lambda each: each[2]))[-MOST_POOLED_METRICS:]
-    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES], size)
-    return pooled if metrics or maxima or ranges or size else None
+    widened = tuple(ranges.values())[:MOST_RANGES]
+    pooled = Measures(metrics, tuple(sorted(maxima.items())), widened, size, is_cut)
+    return pooled if metrics or maxima or ranges or size or is_cut else None
 
 
 def pool_means(*parts: Means) -> Means:

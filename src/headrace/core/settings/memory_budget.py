@@ -29,6 +29,7 @@ STAGER_STATES, TRAINER_STATES = 1, 2
 LEAST_UPDATES, MOST_UPDATES = 2, 256  # in the log
 JOINING_UPDATES = 16  # however large they are, a joiner needs those made while its snapshot travels
 LOG_BYTES, HELD_OUT_BYTES = 256 * MB, 64 * MB  # unless that is more than a sixteenth
+HELD_OUT_SHARE = 1 / 3  # of the samples' memory: the most that large held-out ones get beyond that
 LEAST_SAMPLE_BYTES = 32 * MB
 SAMPLE_OVERHEAD = (
     1.25  # blocks on their way through, the gaps between blocks, and trainers' copies of batches
@@ -48,6 +49,7 @@ class Models(NamedTuple):
     stepping_ahead: int = 0  # how many of them
     batch_bytes: int = 0  # all that their batches take: see batch_copies
     followed_bytes: int = 0  # the stager's copies of their weights, for followers
+    held_out_bytes: int = 0  # what enough held-out samples to score them on would take
 
     @property
     def nbytes(self) -> int:
@@ -130,6 +132,11 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     affordable = LEAST_UPDATES + int(max(0, limit - least) / 2 / vector / max(1, models.trainers))
     backlog = min(max(log, JOINING_UPDATES), affordable)
     left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
+    if not staging.held_out_mb:
+        spare_share = HELD_OUT_SHARE * (left / SAMPLE_OVERHEAD - LEAST_SAMPLE_BYTES)
+        more = max(0.0, min(models.held_out_bytes - held_out, spare_share))
+        held_out += more
+        settled, left = settled + SAMPLE_OVERHEAD * more, left - SAMPLE_OVERHEAD * more
     kept = max(SAMPLE_OVERHEAD * LEAST_SAMPLE_BYTES, LEAST_BUFFER_SHARE * left) if open_buffers else 0.0
     spare = left + settled - (1 - BATCH_SHARE) * (kept + settled)
     rooms = max(LEAST_BATCH_ROOM_BYTES, spare), min(left - kept, spare - models.batch_bytes)

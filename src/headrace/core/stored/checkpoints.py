@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import has_blown_up
-from headrace.core.stored.records import CommitPointer, KeptCheckpoint
+from headrace.core.stored.eras import describe_steps
+from headrace.core.stored.records import CommitPointer, KeptCheckpoint, Standing
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
+LOSS = "loss"  # as `best_by`: the lowest held-out loss that was reported, whatever its samples
+EARLIER_RELEASE = -1  # in place of a series
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 
 
@@ -20,26 +23,45 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
+def _standing(kept: KeptCheckpoint) -> Standing | None:
+    """Releases up to format 7 made no comparisons, so their checkpoints keep the order that they had."""
+    if kept.score and kept.score.missing is None:
+        return Standing(kept.score.version, EARLIER_RELEASE, kept.score.loss)
+    return kept.standing
+
+
+def _merit(kept: KeptCheckpoint, best_by: str) -> tuple[int, float] | None:
+    """A series within which it can be compared, and a value that is better if it is lower."""
+    name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
+    if name in kept.scores:
+        return 0, sign * kept.scores[name].value
+    if name == LOSS and kept.score:
+        return 0, sign * kept.score.loss
+    standing = _standing(kept)
+    return (standing.series, standing.loss) if standing and kept.score and not name else None
+
+
+def _by_series(history: Sequence[KeptCheckpoint], best_by: str | None) -> list[list[KeptCheckpoint]]:
+    """The latest series first, and the best first in each. See `best_first`."""
+    if best_by is None:
+        best_by = history[-1].best_by if history else ""
+    rows: dict[int, list[tuple[bool, float, int, KeptCheckpoint]]] = {}
+    for each in history:
+        is_sound = not (each.commit.untrained or each.is_damaged or is_undone(each, history))
+        if is_sound and (merit := _merit(each, best_by)) and not has_blown_up(merit[1]):
+            rows.setdefault(merit[0], []).append((each.blew_up_at is not None, merit[1], -each.version, each))
+    return [[row[3] for row in sorted(rows[series])] for series in sorted(rows, reverse=True)]
+
+
 def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) -> list[KeptCheckpoint]:
     """By the leader's `best_by`, unless one is given. The later of two that are equal comes first.
 
     Any that is unscored, untrained, undone or damaged is left out, and so is one whose score blew up. One
     whose held-out loss blew up only for some trainers comes last, since a bad sample can do that to them all.
+    Series cannot be compared with each other, so the best of each comes before any second best.
     """
-    if best_by is None:
-        best_by = history[-1].best_by if history else ""
-    name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
-    if best_by:
-        scored = [
-            (sign * each.scores[name].value, -each.version, each) for each in history if name in each.scores
-        ]
-    else:
-        scored = [(each.score.loss, -each.version, each) for each in history if each.score]
-    return [
-        each
-        for value, _, each in sorted(scored, key=lambda row: (row[2].blew_up_at is not None, *row[:2]))
-        if not (has_blown_up(value) or each.commit.untrained or each.is_damaged or is_undone(each, history))
-    ]
+    ranked = [(place, each) for series in _by_series(history, best_by) for place, each in enumerate(series)]
+    return [each for _, each in sorted(ranked, key=lambda row: row[0])]
 
 
 def _best_few(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
@@ -87,12 +109,22 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
         raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
     versions = ", ".join(str(each.version) for each in history)
     if which == "best":
-        if ranked := best_first(history, best_by):
-            return ranked[0]
+        if len(winners := [series[0] for series in _by_series(history, best_by)]) == 1:
+            return winners[0]
+        if winners:
+            raise HeadraceError(
+                "The checkpoints were not all scored on the same samples, as after a resume. The best of "
+                f"those that were: {'; '.join(map(_describe_score, reversed(winners)))}. Name a version, or "
+                f'set best_by = "{LOSS}" under [training] in run.toml to take the lowest loss all the same.'
+            )
         if best_by:
             raise HeadraceError(
                 f"No checkpoint has the score {best_by.removeprefix('-')!r}, which training.best_by names: "
                 f"have `evaluate` or a follower give it, or name one of the versions {versions}."
+            )
+        if any(each.score and not (each.standing or each.commit.untrained) for each in history):
+            raise HeadraceError(
+                f"No checkpoint has been compared with another yet: name one of the versions {versions}."
             )
         raise HeadraceError(
             "No checkpoint has a held-out loss, which takes training.held_out_share and the Trainer's "
@@ -103,15 +135,20 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
     raise HeadraceError(f"The run keeps no checkpoint of version {which}: choose one of {versions}.")
 
 
+def _describe_score(kept: KeptCheckpoint) -> str:
+    assert kept.score is not None
+    text = f"version {kept.version}, with {kept.score.loss:.4g} on {kept.score.samples:,} samples"
+    return f"{text} from steps {describe_steps(steps)}" if (steps := kept.score.steps) else text
+
+
 def is_latest_unscored(pointer: CommitPointer | None, best_by: str) -> bool:
-    latest = kept_by(pointer)[-1]
-    return best_by.removeprefix("-") not in latest.scores if best_by else latest.score is None
+    return _merit(kept_by(pointer)[-1], best_by) is None
 
 
 def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = None) -> list[dict[str, Any]]:
     """As `headrace.status` has them."""
     history = kept_by(pointer)
-    best = best_first(history, best_by)[:1]
+    winners = [series[0] for series in _by_series(history, best_by)]
     return [
         {
             "version": each.version,
@@ -121,7 +158,7 @@ def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = No
             "held_out_loss": each.score.loss if each.score else None,
             "held_out_version": each.score.version if each.score else None,
             "scores": {name: score.value for name, score in sorted(each.scores.items())},
-            "best": each in best,
+            "best": [each] == winners,
             "untrained": bool(each.commit.untrained),
             "undone": is_undone(each, history),
             "damaged": each.is_damaged,

@@ -9,11 +9,12 @@ to those counts (stager/samples/reservoir.py). That is uniform over the whole ru
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
-from typing import Annotated, Any
+from itertools import pairwise
+from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Natural, Seconds
+from headrace.core.bounds import Name, Natural, Seconds
 
 Steps = tuple[int, int]  # the first and the last
 Meaning = tuple[
@@ -21,6 +22,8 @@ Meaning = tuple[
 ]  # checksums of what a script can see of a sample, and of its schema: see meanings.py
 MOST_MEANINGS = 32  # that are on record for a job. A stager also learns those of the samples that it gets.
 MOST_RANGES = 256  # of steps, in one score
+MOST_KINDS, MOST_PORTION_RANGES = 32, 32  # in a list of portions, and in each
+MOST_SHOWN_RANGES = 6
 
 
 class Use(IntEnum):
@@ -36,6 +39,23 @@ class Era(Struct, frozen=True, array_like=True, gc=False):
     samples: tuple[Natural, Natural] = (0, 0)  # used, unless a restore undid that; and held out
     steps: Steps | None = None  # of those samples
     forgotten: tuple[bool, bool] = (False, False)  # no stager has any of them
+
+
+class Portion(NamedTuple):
+    """Some samples of one kind: they are of these members, and lie within these steps."""
+
+    kind: Name | None  # None stands for any, where that is not on record
+    members: tuple[Steps, ...]  # each as the first and the last. Empty if that is not on record.
+    steps: tuple[Steps, ...]
+
+
+class LeftOut(Struct, frozen=True, array_like=True, gc=False):
+    """One era's saved samples that are not served, as the fresh ones mean something else: see meanings.py."""
+
+    use: Use
+    era: Natural
+    samples: Natural  # of the era, for which those stand
+    portions: tuple[Portion, ...]
 
 
 class SavePlace(Struct, frozen=True, array_like=True, gc=False):
@@ -69,6 +89,7 @@ class Past(Struct, frozen=True, array_like=True):
     saves: tuple[SampleSave, ...] | None = None
     replaced: tuple[SampleSave, ...] = ()  # at the close: the last few of which no file is needed
     meanings: tuple[Meaning, ...] = ()  # of what this job's ranks have put
+    missing: tuple[Portion, ...] = ()  # the held-out samples that are forgotten or left out
 
 
 class Kept(Struct, array_like=True, gc=False):
@@ -77,6 +98,7 @@ class Kept(Struct, array_like=True, gc=False):
     era: Natural
     steps: Steps
     held_out: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # the used ones are counted by their versions
+    portions: tuple[Portion, ...] = ()  # of those that were held out
 
 
 class SaveLoad(Struct, frozen=True, array_like=True, gc=False):
@@ -98,6 +120,7 @@ class Recollection(Struct, frozen=True, array_like=True, gc=False):
     is_saved: bool = False  # with all that it meant to
     place: SavePlace | None = None  # where it writes. Format 6 does not say.
     loads: tuple[SaveLoad, ...] = ()  # once it has saved: what that has drawn from
+    left_out: tuple[LeftOut, ...] = ()
 
 
 def place_of(eras: Sequence[Era], number: int) -> int:
@@ -109,15 +132,42 @@ def spanning(first: Steps | None, second: Steps | None) -> Steps | None:
     return (min(first[0], second[0]), max(first[1], second[1])) if first and second else first or second
 
 
-def united(ranges: Iterable[Steps]) -> tuple[Steps, ...]:
-    """In order, with those that overlap or adjoin made one."""
+def united(ranges: Iterable[Steps], most: int = MOST_RANGES) -> tuple[Steps, ...]:
+    """In order, with those that overlap or adjoin made one. If they are too many, so are the nearest."""
     joined: list[Steps] = []
     for first, last in sorted(ranges):
         if joined and first <= joined[-1][1] + 1:
             joined[-1] = joined[-1][0], max(last, joined[-1][1])
         else:
             joined.append((first, last))
-    return tuple(joined[-MOST_RANGES:])
+    if len(joined) <= most:
+        return tuple(joined)
+    by_gap = sorted(range(1, len(joined)), key=lambda at: joined[at - 1][1] - joined[at][0])
+    cuts = 0, *sorted(by_gap[: most - 1]), len(joined)
+    return tuple((joined[start][0], joined[end - 1][1]) for start, end in pairwise(cuts))
+
+
+def gathered(portions: Iterable[Portion], most_steps: int = MOST_PORTION_RANGES) -> tuple[Portion, ...]:
+    """One for each kind, with so many ranges of steps at most."""
+    by_kind: dict[str | None, list[Portion]] = {}
+    for each in dict.fromkeys(portions):
+        by_kind.setdefault(each.kind, []).append(each)
+    for kind in sorted(filter(None, by_kind))[MOST_KINDS:]:
+        by_kind.setdefault(None, []).extend(by_kind.pop(kind))
+    return tuple(
+        Portion(
+            kind,
+            united((each for part in own for each in part.members), MOST_PORTION_RANGES)
+            if all(part.members for part in own)
+            else (),
+            united((each for part in own for each in part.steps), most_steps),
+        )
+        for kind, own in sorted(by_kind.items(), key=lambda item: item[0] or "")
+    )
+
+
+def portion_of(kind: str, member: int, steps: Steps) -> Portion:
+    return Portion(kind, ((member, member),), (steps,))
 
 
 def stretches(eras: Iterable[tuple[bool, Steps | None]]) -> tuple[Steps, ...]:
@@ -140,9 +190,18 @@ def describe_steps(ranges: Iterable[Sequence[int]]) -> str:
     return ", ".join(f"{first} to {last}" if last > first else str(first) for first, last in ranges)
 
 
+def describe_scored(samples: int | None, steps: Sequence[Sequence[int]]) -> str:
+    """What a held-out loss was taken on, in a few words."""
+    count = f"{samples:,} sample{'s' * (samples != 1)}" if samples else "samples"
+    if len(steps) > MOST_SHOWN_RANGES:
+        return f"{count} of steps {describe_steps(steps[:3])}, ... {describe_steps(steps[-2:])}"
+    return f"{count} of steps {describe_steps(steps)}" if steps else count
+
+
 def describe_forgotten(status: Mapping[str, Any]) -> list[str]:
     """A phrase for each use of which some samples are lost, from what `headrace.status` gives."""
     return [
         f"{lost['samples']:,} samples of steps {describe_steps(lost['steps']) or '?'} are no longer {use}"
+        + (f", as saved {', '.join(map(repr, lost['kinds']))} are left out" if lost.get("kinds") else "")
         for use, lost in status.get("forgotten", {}).items()
     ]

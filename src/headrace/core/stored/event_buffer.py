@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from headrace.core.columns import without_meaning
 from headrace.core.samples import Span
-from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection
+from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, gathered, portion_of
 from headrace.core.stored.meanings import Shape, meaning_of
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -114,12 +114,17 @@ class EventBuffer:
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
         self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
 
-    def note_kept(self, era: int, steps: list[int], held_out: int = 0) -> None:
-        """Samples of these steps have been used, or so many have been held out."""
+    def note_kept(self, era: int, steps: list[int]) -> None:
+        """Samples of these steps have been used."""
         if steps:
             kept = self._kept.setdefault(era, Kept(era, (steps[0], steps[0])))
             kept.steps = min(kept.steps[0], *steps), max(kept.steps[1], *steps)
-            kept.held_out += held_out
+
+    def note_held_out(self, era: int, span: Span, member: int) -> None:
+        self.note_kept(era, [step := span.put.step])
+        kept = self._kept[era]
+        kept.held_out += len(span)
+        kept.portions = gathered((*kept.portions, portion_of(span.put.kind, member, (step, step))), 1)
 
     def note_meaning(self, kind: str, schema: bytes) -> None:
         """Call it for a put that is to be cut, with the schema that its samples will have."""

@@ -16,15 +16,15 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
+from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally, Weight
 from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
 from headrace.core.samples import MAX_COUNT, PutId, Span
 from headrace.core.stored import migrations
 from headrace.core.stored.checksums import seal_json, unseal_json
-from headrace.core.stored.eras import Kept, Meaning, Recollection, Steps, united
+from headrace.core.stored.eras import Kept, Meaning, Portion, Recollection, Steps, gathered, united
 from headrace.core.stored.migrations import FORMAT
 
-RECENT_SCORES = 10  # that `status` averages, since each is of only one batch a trainer
+RECENT_SCORES = 10  # that `status` averages, since each is of only a few samples
 
 
 class Reason(StrEnum):
@@ -103,6 +103,23 @@ class HeldOut(Record):
     span: Span
 
 
+class Comparison(Struct, frozen=True, array_like=True):
+    """One trainer's losses for two versions on the very same samples: see protocol/log/standings.py."""
+
+    since: Natural  # the earlier version. If there is none, it is the later one, and the losses are equal.
+    then: float
+    now: float
+    samples: Weight
+
+
+class Standing(Struct, frozen=True, array_like=True):
+    """A version's held-out loss, restated so that it can be compared with the others of its series."""
+
+    version: int
+    series: int  # the version that began it
+    loss: float
+
+
 class Evaluated(Record):
     """The mean loss of a version on so many held-out samples."""
 
@@ -111,9 +128,13 @@ class Evaluated(Record):
     loss: float
     state: int = 0  # the digest of the replica that was scored; 0 in older runs
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
-    steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
+    steps: tuple[
+        Steps, ...
+    ] = ()  # those of the samples. Up to format 7, the stretches that they were drawn from.
     scores: Means = ()  # whatever else `evaluate` returned
     unfilled: Int31 = 0  # places that a rare shape left empty. They count as samples do.
+    missing: tuple[Portion, ...] | None = None  # held out, but not there to be drawn. Format 7 does not say.
+    comparison: Comparison | None = None  # only until it is pooled
 
     @property
     def weight(self) -> int:
@@ -125,6 +146,9 @@ class Evaluated(Record):
         mine, theirs = (each.weight / max(1, self.weight + other.weight) for each in (self, other))
         loss = mine * self.loss + theirs * other.loss
         steps, scores = united(self.steps + other.steps), pool_means(self.scores, other.scores)
+        missing = self.missing
+        if other.missing != missing:
+            missing = gathered((*(missing or ()), *(other.missing or ())))
         return Evaluated(
             self.version,
             min(samples, MAX_COUNT),
@@ -133,6 +157,7 @@ class Evaluated(Record):
             steps=steps,
             scores=scores,
             unfilled=unfilled,
+            missing=missing,
         )
 
 
@@ -142,6 +167,11 @@ def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:
     return {
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,
+        "held_out_samples": scores[-1].samples if scores else 0,
+        "held_out_missing": [
+            {"kind": kind, "members": [*map(list, members)], "steps": [*map(list, steps)]}
+            for kind, members, steps in (scores and scores[-1].missing) or ()
+        ],
         "held_out_steps": [list(steps) for steps in scores[-1].steps] if scores else [],
         "held_out_mean": reduce(Evaluated.pooled, recent).loss if len(recent) == RECENT_SCORES else None,
     }
@@ -349,7 +379,7 @@ class Contribution(Struct, array_like=True):
 
 
 class PartialSum(Struct, array_like=True):
-    """Gradients of one node's trainers, summed there, with the receipt for their fresh samples."""
+    """Gradients of one node's trainers, summed there, with the receipt for the samples that were unused."""
 
     id: int
     stager: int
@@ -361,6 +391,8 @@ class PartialSum(Struct, array_like=True):
     measures: Measures | None = None  # None in a Version, whose decision has them pooled
     redone: int = 0  # those of the fresh samples whose earlier use a retrain has undone
     carried: int = 0  # of those, the ones from an earlier job, which another stager may redo too
+    # They are the last so many spans of the receipt, and were not served as fresh. Up to format 7 they were.
+    carried_spans: Natural = 0
 
 
 class TrainOn(Struct, frozen=True, array_like=True):
@@ -533,12 +565,13 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     number: int = 0  # counts the run's commits
     used: int = 0  # the samples that it was trained on
     loss: float | None = None  # the mean of its last few versions' training losses
-    score: Evaluated | None = None  # the first evaluation at or after its version
+    score: Evaluated | None = None  # the first evaluation at or after its version, in brief
     scores: dict[str, MeanScore] = {}  # the same, for each name
     best_by: str = ""  # the leader's setting, so that every keeper ranks checkpoints as it does
     held_for: Literal["", "score", "retrain"] = ""
     is_damaged: bool = False  # or missing, on every keeper
     blew_up_at: int | None = None  # the evaluation that `score` is of, if some trainer's loss was not finite
+    standing: Standing | None = None  # from the first comparison at or after its version
 
     @property
     def version(self) -> int:

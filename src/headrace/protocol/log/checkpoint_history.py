@@ -19,7 +19,16 @@ from headrace.core.messages import DiskRoom
 from headrace.core.monitoring.measures import keep_latest
 from headrace.core.settings.config import MB, TrainingSettings
 from headrace.core.stored.checkpoints import in_order_of_going, is_for_going_back, precious
-from headrace.core.stored.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
+from headrace.core.stored.eras import united
+from headrace.core.stored.records import (
+    Commit,
+    CommitPointer,
+    Decision,
+    Evaluated,
+    KeptCheckpoint,
+    MeanScore,
+    Standing,
+)
 from headrace.protocol.effects import Notice
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
@@ -62,6 +71,7 @@ class CheckpointHistory:
         self._told_of = MOST_KEPT  # the fewest checkpoints that the log has said there to be room for
         self._losses: OrderedDict[int, float] = OrderedDict()  # of the latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
+        self._standings: dict[int, Standing] = {}  # by version
         self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
         self._blown_up = deque[int](maxlen=MOST_SCORES)  # versions, for some trainer
         self._note_restore(*restore)
@@ -114,12 +124,14 @@ class CheckpointHistory:
         """What it undid vouches for no checkpoint. A retrain takes no score, or going back would cost one."""
         self._restore, undone = (version, checkpoint), range(checkpoint + 1, version)
         self._scores = {v: score for v, score in self._scores.items() if v not in undone}
+        self._standings = {v: each for v, each in self._standings.items() if v not in undone}
         self._blown_up = deque((each for each in self._blown_up if each not in undone), MOST_SCORES)
         self._kept = [
             replace(
                 kept,
                 blew_up_at=None if (kept.blew_up_at or 0) in undone else kept.blew_up_at,
                 score=None if kept.score and kept.score.version in undone else kept.score,
+                standing=None if kept.standing and kept.standing.version in undone else kept.standing,
                 scores={name: score for name, score in kept.scores.items() if score.version not in undone},
             )
             for kept in self._kept
@@ -138,6 +150,13 @@ class CheckpointHistory:
         self._scores[score.version] = earlier.pooled(score) if earlier else score
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
+
+    def note_standing(self, standing: Standing | None) -> None:
+        """It is given again whenever another trainer's comparison has come."""
+        if standing and (standing.version in self._standings or not self._may_be_undone(standing.version)):
+            self._standings[standing.version] = standing
+            if len(self._standings) > MOST_SCORES:
+                del self._standings[min(self._standings)]
 
     def note_named_score(self, name: str, score: MeanScore, is_followers: bool = False) -> None:
         """A follower's score of one checkpoint says nothing of another, which it may have skipped."""
@@ -160,11 +179,11 @@ class CheckpointHistory:
             )
             self._kept[place] = replace(kept, scores=scores)
 
-    def _end_of(self, place: int, scored_at: int | None) -> int:
+    def _end_of(self, place: int, scored_at: int | None, evaluations: int = 1) -> int:
         """The first version whose score does not count for that checkpoint."""
         kept, (restored_at, checkpoint) = self._kept[place], self._restore
         since = restored_at if kept.version == checkpoint else kept.version
-        end = since + self._settings.evaluate_every if scored_at is None else scored_at + 1
+        end = since + evaluations * self._settings.evaluate_every if scored_at is None else scored_at + 1
         for last, following in pairwise(self._kept[place:]):
             # Other weights began somewhere between these two: their first commit may have been thinned out.
             if following.commit.first_weights != kept.commit.first_weights:
@@ -199,10 +218,15 @@ class CheckpointHistory:
     def _scored(self, place: int) -> KeptCheckpoint:
         """An evaluation from before a checkpoint would vouch for one that had just begun to diverge."""
         kept = self._kept[place]
+        # The stagers may hear of a save just too late for one evaluation.
+        end = self._end_of(place, kept.standing.version if kept.standing else None, evaluations=2)
+        if compared := [version for version in self._standings if kept.version <= version < end]:
+            kept = replace(kept, standing=self._standings[min(compared)])
         end = self._end_of(place, kept.score.version if kept.score else None)
         if (version := min((v for v in self._scores if kept.version <= v < end), default=None)) is None:
             return kept
         score, blew_up = self._scores[version], version in (kept.blew_up_at, *self._blown_up)
+        score = replace(score, steps=united(score.steps, 1), missing=score.missing and (), comparison=None)
         return replace(kept, score=score, blew_up_at=version if blew_up else None)
 
     def _fit_bounds(self) -> None:

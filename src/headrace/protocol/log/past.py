@@ -16,14 +16,18 @@ from msgspec.structs import replace
 from headrace.core.stored.eras import (
     MOST_MEANINGS,
     Era,
+    LeftOut,
     Meaning,
     Past,
+    Portion,
     Recollection,
     SampleSave,
     Use,
+    gathered,
     place_of,
     spanning,
     stretches,
+    united,
 )
 from headrace.core.stored.records import EventBatch
 
@@ -53,6 +57,9 @@ class Chronicle(Struct, array_like=True):
     replaced: list[SampleSave] = field(default_factory=list)
     is_loaded: bool = False  # every live stager has said what it has
     meanings: tuple[Meaning, ...] = ()  # as in Past
+    held_out: dict[int, tuple[Portion, ...]] = field(default_factory=dict)  # by era
+    left_out: tuple[LeftOut, ...] = ()  # of eras that are not forgotten whole
+    missing: tuple[Portion, ...] = ()  # as in Past
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -68,23 +75,32 @@ class Chronicle(Struct, array_like=True):
             saves,
             replaced,
             self.meanings,
+            self.missing,
         )
 
     def figures(self) -> dict[str, Any]:
         """Under the keys of `headrace.status`."""
-        forgotten = {
-            name: {
-                "samples": sum(era.samples[use] for era in self.eras if era.forgotten[use]),
-                "steps": [
-                    list(steps)
-                    for steps in stretches((e.forgotten[use], e.steps) for e in self.eras if e.samples[use])
-                ],
-            }
-            for name, use in (("replayed", Use.REPLAY), ("evaluated", Use.EVALUATION))
-            if any(era.forgotten[use] for era in self.eras)
-        }
+        names = {"replayed": Use.REPLAY, "evaluated": Use.EVALUATION}
+        forgotten = {name: figures for name, use in names.items() if (figures := self._forgotten(use))}
         troubles = [*(text for _, text in self.troubles), *self._missing_files()]
         return {"forgotten": forgotten, "carry_over_errors": troubles}
+
+    def _forgotten(self, use: Use) -> dict[str, Any]:
+        lost = [era.samples[use] for era in self.eras if era.forgotten[use]]
+        left_out = [each for each in self.left_out if each.use == use]
+        if not (lost or left_out):
+            return {}
+        portions = [portion for each in left_out for portion in each.portions]
+        steps = stretches((era.forgotten[use], era.steps) for era in self.eras if era.samples[use])
+        steps = united([*steps, *(each for portion in portions for each in portion.steps)])
+        kinds = sorted({portion.kind for portion in portions if portion.kind})
+        samples = sum(lost) + sum(each.samples for each in left_out)
+        return {"samples": samples, "steps": [*map(list, steps)]} | ({"kinds": kinds} if kinds else {})
+
+    def _held_out_in(self, era: Era) -> tuple[Portion, ...]:
+        """An earlier release recorded neither kinds nor members."""
+        unknown = Portion(None, (), (era.steps,) if era.steps else ())
+        return self.held_out.get(era.number) or ((unknown,) if era.samples[Use.EVALUATION] else ())
 
     def _missing_files(self) -> list[str]:
         if self.files_found is None or self.files_found >= self.files:
@@ -127,6 +143,8 @@ class Chronicle(Struct, array_like=True):
             return
         first, second = self.eras[at], self.eras.pop(at + 1)
         del self.begun_in[at]
+        self.held_out[first.number] = gathered(self._held_out_in(first) + self._held_out_in(second), 1)
+        self.held_out.pop(second.number, None)
         self.eras[at] = replace(
             first,
             samples=(first.samples[0] + second.samples[0], first.samples[1] + second.samples[1]),
@@ -151,6 +169,8 @@ class Chronicle(Struct, array_like=True):
             self.meanings = tuple(dict.fromkeys(self.meanings + batch.meanings))[:MOST_MEANINGS]
         for kept in batch.kept:
             era = self.eras[at := place_of(self.eras, kept.era)]
+            if kept.portions:
+                self.held_out[era.number] = gathered(self._held_out_in(era) + kept.portions, 1)
             samples = era.samples[Use.REPLAY], era.samples[Use.EVALUATION] + kept.held_out
             self.eras[at] = replace(era, samples=samples, steps=spanning(era.steps, kept.steps))
         for text in batch.troubles:
@@ -174,11 +194,25 @@ class Chronicle(Struct, array_like=True):
                 for use in Use
             )
             self.eras[at] = replace(era, forgotten=(replay, evaluation))
+        self._review_missing([each for report in reports for each in report.left_out], all_heard)
         if all_heard:
             by_disk = dict(sorted(each.found for each in reports))
             # A file that was loaded earlier in the job is not missed until something is forgotten.
             earlier = 0 if any(any(era.forgotten) for era in self.eras) else self.files_found or 0
             self.files_found = max(earlier, sum(by_disk.values()))
+
+    def _review_missing(self, left_out: list[LeftOut], all_heard: bool) -> None:
+        by_era: dict[tuple[Use, int], list[LeftOut]] = {}
+        for each in left_out if all_heard else (*left_out, *self.left_out):
+            if not self.eras[place_of(self.eras, each.era)].forgotten[each.use]:
+                by_era.setdefault((each.use, each.era), []).append(each)
+        self.left_out = tuple(
+            LeftOut(*key, max(e.samples for e in own), gathered((p for e in own for p in e.portions), 1))
+            for key, own in sorted(by_era.items())
+        )
+        lost = [self._held_out_in(era) for era in self.eras if era.forgotten[Use.EVALUATION]]
+        lost += [each.portions for each in self.left_out if each.use == Use.EVALUATION]
+        self.missing = gathered(portion for portions in lost for portion in portions)
 
     def begin_close(self, stagers: list[int]) -> None:
         """Their ids are random, and none outlives a job. So two closes' marks differ, whatever their past."""

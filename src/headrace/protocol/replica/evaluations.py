@@ -39,8 +39,9 @@ class Evaluations:
         ]
 
     def warn_of_loss(self, ran: ev.EvaluationRan) -> Effects:
-        if math.isfinite(ran.loss) or self._has_warned_of_loss:
+        blown_up = [loss for loss, _ in ran.results if not math.isfinite(loss)]
+        if not blown_up or self._has_warned_of_loss:
             return []
         self._has_warned_of_loss = True
-        text = f"A held-out loss was {ran.loss} at version {ran.version}; such losses are left out."
+        text = f"A held-out loss was {blown_up[0]} at version {ran.version}; such losses are left out."
         return [ev.WarnUser(text)]

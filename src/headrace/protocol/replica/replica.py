@@ -389,8 +389,8 @@ class ReplicaMachine:
             case EvalBatch(version):
                 self._held.distrust()
                 return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
-            case ev.EvaluationRan(version, loss, scores):
-                return [EvalLoss(version, loss, scores)]
+            case ev.EvaluationRan(version, results):
+                return [EvalLoss(version, results)]
 
     # Saving. A Save always gets an answer.
 

@@ -136,8 +136,7 @@ class RunEvaluation:
 @dataclass(slots=True)
 class EvaluationRan:
     version: int
-    loss: float
-    scores: Means = ()
+    results: list[tuple[float, Means]]  # as in EvalLoss
 
 
 NeedsCheck = GradientWritten | Update | Repeat | GoBack | Load | Save | EvalBatch | EvaluationRan

@@ -225,16 +225,19 @@ class Submissions:
     def _seal(self, seal: Seal, me: int) -> None:
         members = [self._waiting.pop(trainer) for trainer in seal.trainers]
         fresh = [part for each in members for part in each.batch.parts if part.fresh]
+        carried = [part for each in members for part in each.batch.parts if part.is_carried]
+        recorded = fresh + carried
         partial = PartialSum(
             seal.partial,
             me,
             seal.state,
             [each.as_contribution() for each in members],
-            fresh=sum(len(part.span) for part in fresh),
-            fresh_bytes=sum(stop - start for part in fresh for start, stop in part.extents),
-            receipt=pack_spans([part.span for part in fresh]),
-            redone=sum(len(part.span) for part in fresh if part.is_redone),
-            carried=sum(len(part.span) for part in fresh if part.is_carried),
+            fresh=sum(len(part.span) for part in recorded),
+            fresh_bytes=sum(stop - start for part in recorded for start, stop in part.extents),
+            receipt=pack_spans([part.span for part in recorded]),
+            redone=sum(len(part.span) for part in recorded if part.is_redone),
+            carried=sum(len(part.span) for part in carried),
+            carried_spans=len(carried),
             measures=pool(some for each in members for some in (each.gradient.measures, each.batch.measures)),
         )
         self._sealed[partial.id] = partial, members

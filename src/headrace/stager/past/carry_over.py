@@ -161,6 +161,7 @@ class CarryOver:
             is_saved,
             self._folder.place,
             files.loads if is_saved else (),
+            tuple(each for use in uses for each in self._reservoirs[use].left_out),
         )
         if recollection != self._told:
             self._view.event_buffer.recollection = self._told = recollection

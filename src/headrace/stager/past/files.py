@@ -152,7 +152,8 @@ class SampleFiles:
             ) and reader.head:
                 for label, columns, _ in turn:
                     if only is None:
-                        self.outdated.note_saved(name, reader.head.eras, label, columns.schema)
+                        member = self._view.config.simulation.member_of(label.span.put.rank)
+                        self.outdated.note_saved(name, reader.head.eras, label, columns.schema, member)
                     if label.use not in uses_of(self._view):
                         self._needless.add(name)
                     elif only is None or (label.span.put.kind, columns.schema) in only:

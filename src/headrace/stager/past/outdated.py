@@ -12,7 +12,17 @@ from dataclasses import dataclass, field
 
 from headrace.core.columns import Columns, without_meaning
 from headrace.core.messages.past import Label
-from headrace.core.stored.eras import Era, Meaning, Use, place_of
+from headrace.core.stored.eras import (
+    Era,
+    LeftOut,
+    Meaning,
+    Steps,
+    Use,
+    gathered,
+    place_of,
+    portion_of,
+    spanning,
+)
 from headrace.core.stored.meanings import Meanings, Shape, is_unstated
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.samples.undone import UndoneSamples
@@ -29,6 +39,7 @@ class FileContents:
     worths: defaultdict[tuple[Use, Era], defaultdict[Shape | None, float]] = field(
         default_factory=lambda: defaultdict(lambda: defaultdict(float))
     )
+    steps: dict[tuple[Use, int, Shape, int], Steps] = field(default_factory=dict)  # by era, shape and member
 
 
 class OutdatedSamples:
@@ -45,12 +56,18 @@ class OutdatedSamples:
         self.files: defaultdict[FileName, FileContents] = defaultdict(FileContents)
         self.to_read_again: dict[FileName, set[Shape]] = {}
 
-    def note_saved(self, name: FileName, eras: Sequence[Era], label: Label, schema: bytes) -> None:
+    def note_saved(
+        self, name: FileName, eras: Sequence[Era], label: Label, schema: bytes, member: int
+    ) -> None:
         """Call it for each block of a file, at its first reading and before `admit`."""
         contents, shape = self.files[name], (label.span.put.kind, schema)
         stated = None if is_unstated(schema, label.load) else shape
         contents.shapes.add(shape)
-        contents.worths[label.use, eras[place_of(eras, label.era)]][stated] += label.worth * len(label.span)
+        era, step = eras[place_of(eras, label.era)], label.span.put.step
+        contents.worths[label.use, era][stated] += label.worth * len(label.span)
+        if stated:
+            key = label.use, era.number, stated, member
+            contents.steps[key] = spanning(contents.steps.get(key), (step, step)) or (step, step)
         self._meanings.note_saved(shape, name.job)
         if self._meanings.is_recorded(shape):
             self._note_put({shape[0]}, has_news=False)
@@ -149,3 +166,14 @@ class OutdatedSamples:
             stratum.left_out = 0
         for (use, number), samples in most.items():
             self._reservoirs[use].stratum(number).left_out += round(samples)
+        portions = defaultdict(list)
+        for contents in self.files.values():
+            for (use, number, shape, member), steps in contents.steps.items():
+                if shape in contents.left_out:
+                    portions[use, number].append(portion_of(shape[0], member, steps))
+        for reservoir in self._reservoirs:
+            reservoir.left_out = tuple(
+                LeftOut(use, number, round(most[use, number]), gathered(own, 1))
+                for (use, number), own in portions.items()
+                if use == reservoir.use
+            )

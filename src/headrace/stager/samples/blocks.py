@@ -77,9 +77,7 @@ class Draw:
     fresh_chance: float = 1.0
     replay_weight: float = field(default=1.0, kw_only=True)  # see replay_weights.py
     is_apart: bool = False  # from any other that may have killed: see deaths.py
-    is_redone: bool = (
-        False  # fresh to the trainer and the ledger, but not from the unseen buffer: see undone.py
-    )
+    is_redone: bool = False  # its use is recorded, though it is not from the unseen buffer: see undone.py
     passed_over: int = 0  # batches, on the shortlist
 
     @property
@@ -128,7 +126,9 @@ def lay_out(
         columns = draw.block.columns
         at = memory.locate(columns.data) if len(columns.data) else 0
         extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
-        fresh, is_carried = draw.fresh or draw.is_redone, draw.is_redone and draw.block.is_carried
+        is_carried = draw.is_redone and draw.block.is_carried
+        # I13: nobody knows who else has served a saved sample, so it is never called fresh.
+        fresh = (draw.fresh or draw.is_redone) and not is_carried
         chance = min(1.0, draw.chance * draw.replay_weight)  # or a weighted loss would correct twice
         parts.append(Part(draw.span, fresh, extents, chance, draw.is_redone, is_carried))
         schemas[draw.block.span.put.kind] = columns.schema

@@ -4,6 +4,9 @@ They never enter the replay buffer, which is all that batches are drawn from and
 Their fate is final as they arrive. A fair draw from the whole run stays (held_out.py), and
 letting one go is not a drop.
 
+An evaluation is a new draw, in as many batches as it takes to have enough samples. After a checkpoint it also
+has the samples of an earlier one, so that checkpoints can be compared (panels.py).
+
 One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
 each has had a *trial*: an evaluation of that sample alone, after the real one. One that a third trainer dies
 with is never lent again.
@@ -13,6 +16,8 @@ A replica may have gone wrong without knowing it yet, so its score waits for the
 
 import logging
 import math
+from dataclasses import dataclass, field
+from functools import reduce
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
@@ -21,15 +26,18 @@ from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.samples import MAX_COUNT, Holdout, Span
-from headrace.core.stored.eras import Steps, place_of, spanning, stretches, without
+from headrace.core.stored.eras import Portion, gathered, united
 from headrace.core.stored.records import Evaluated, HeldOut
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
 from headrace.stager.samples.batching import longest_start, most_for_a_team, split
 from headrace.stager.samples.blocks import Draw, StoredBlock, count_of, lay_out
 from headrace.stager.samples.held_out import HeldOutReservoir
+from headrace.stager.samples.panels import Panel, Panels
 from headrace.stager.view import View
 
+LEAST_SCORED = 16  # samples, by all trainers together: see journal/comparing-checkpoints.md
+LEAST_HELD = 4 * LEAST_SCORED  # that a stager makes room for, so that evaluations differ
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
 DIGESTS_KEPT = 256  # versions; the leader and the ledger set aside a wrong score that comes later still
 NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
@@ -37,21 +45,63 @@ NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
 log = logging.getLogger(__name__)
 
 
+@dataclass
+class _Lent:
+    """The samples that a trainer may be reading."""
+
+    version: int
+    batches: list[list[Draw]]
+    places: int = 0  # as how many samples they count
+    panel: Panel | None = None
+    again: list[list[Draw]] = field(default_factory=list)  # the panel's batches, which come after those
+    to_keep: int = 0  # so many of the first batches are to be the panel from now on
+    panel_size: int = 0  # see Panels.next_size
+
+    @property
+    def draws(self) -> list[Draw]:
+        return [draw for batch in self.batches for draw in batch]
+
+    @property
+    def is_trial(self) -> bool:
+        return self.batches[0][0].is_apart
+
+
 class EvalBuffer:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
         self.reservoir = HeldOutReservoir(view.budget.held_out_bytes, view.host.random)
-        # The samples that each trainer may be reading, the version that they are for, and since when.
-        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
-        # The steps that those stand for, and as how many samples they count.
-        self._covered: WeakKeyDictionary[TrainerSession, tuple[tuple[Steps, ...], int]] = WeakKeyDictionary()
+        self._panels = Panels(view, self.reservoir)
+        self._lent: WeakKeyDictionary[TrainerSession, _Lent] = WeakKeyDictionary()
+        self._has_warned_of_room = False
         self._has_suspects = False
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
         self._scores_due_at = math.inf
 
+    @property
+    def wanted_bytes(self) -> int:
+        return LEAST_HELD * self.reservoir.nbytes // max(1, self.reservoir.samples)
+
+    def resize(self, nbytes: float) -> None:
+        reservoir, self._panels.room_bytes = self.reservoir, nbytes
+        reservoir.capacity = nbytes - self._panels.own_bytes
+        fitting = int(nbytes * LEAST_HELD / max(1, self.wanted_bytes))
+        if (
+            reservoir.samples
+            and fitting * reservoir.consumers < LEAST_SCORED
+            and not self._has_warned_of_room
+        ):
+            self._has_warned_of_room = True
+            log.warning(
+                "Only about %d held-out sample(s) fit on this node, which makes the held-out loss rough: "
+                "raise staging.memory_mb or staging.held_out_mb, or put smaller samples.",
+                max(1, fitting),
+            )
+
     def on_assignment(self) -> None:
         assignment = self._view.assignment
+        if assignment:
+            self._panels.follow(assignment.recovery)
         if assignment and (decision := assignment.decision):
             if decision.base_state:
                 self._digests[decision.version - 1] = decision.base_state
@@ -67,7 +117,9 @@ class EvalBuffer:
             digest = self._digests.get(score.version)
             if digest is None and score.version == view.version and not view.closing:
                 self._scores.append(score)
-            elif digest in (None, score.state) and not view.event_buffer.signed_off:
+            elif digest not in (None, score.state):
+                self._panels.forget(score.version, score.state)
+            elif not view.event_buffer.signed_off:
                 view.event_buffer.write(replace(score, is_unchecked=digest is None))
 
     def awaits_score(self, session: TrainerSession) -> bool:
@@ -75,7 +127,7 @@ class EvalBuffer:
         view = self._view
         assert view.assignment is not None
         self._scores_due_at = min(self._scores_due_at, view.clock() + view.assignment.samples.past.save_s)
-        is_evaluating = session in self._lent and session.replica.version == self._lent[session][0]
+        is_evaluating = session in self._lent and session.replica.version == self._lent[session].version
         return is_evaluating and view.clock() < self._scores_due_at
 
     def claim(self, span: Span, columns: Columns, chance: float = 1.0) -> bool:
@@ -87,7 +139,7 @@ class EvalBuffer:
         view.event_buffer.counts["held_out"] += len(span)
         view.event_buffer.counts["holding"] -= len(span)
         era = self.reservoir.eras[-1].number
-        view.event_buffer.note_kept(era, [span.put.step], held_out=len(span))
+        view.event_buffer.note_held_out(era, span, view.config.simulation.member_of(span.put.rank))
         block = StoredBlock(span, columns, 0, 0.0, 0.0, 0.0, [], used=1, stands_for=1 / chance)
         block.luck = self.reservoir.key_for(block)
         self.reservoir.note_seen(block, 0, len(span), era)
@@ -99,77 +151,122 @@ class EvalBuffer:
     ) -> EvalBatch | None:
         """A trainer reads an evaluation only at its version, so either message frees the one that it had."""
         view, events, version = self._view, self._view.event_buffer, message.version
-        lent_for, draws, _ = self._lent.pop(session, (-1, [], 0.0))
+        lent = self._lent.pop(session, None)
         if events.signed_off or events.full or not 0 <= version <= view.version:
             return None
         if isinstance(message, EvalLoss):
-            if lent_for != version:
+            if not (
+                lent and lent.version == version and len(message.results) == len(lent.batches + lent.again)
+            ):
                 return None
-            if draws[0].is_apart:
-                draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
-            elif math.isfinite(message.loss):
-                self._scores.append(self._score(session, message, count_of(draws)))
-                self._write_scores()
-            else:  # it counts in no mean, but against its checkpoint
-                self._scores.append(Evaluated(version, 0, math.inf, session.replica.state))
+            if lent.is_trial:
+                (draw,) = lent.draws
+                draw.block.deaths = deaths.without(draw.block.deaths, draw.lo, draw.hi)
+            else:
+                self._scores.append(self._score(session, lent, message))
                 self._write_scores()
         if view.closing:
             return None
-        # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
-        size = (
-            0
-            if isinstance(message, EvalLoss)
-            else math.ceil(session.supply.scale * min(message.size, MAX_COUNT))
-        )
         # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
-        overdue = self._next_trial() if draws and draws[0].is_apart else []
-        scored, places = self._draw_for(session, size) if size and not overdue else (overdue, 0)
-        if not (draws := scored or self._next_trial()):
+        trial = self._next_trial()
+        is_overdue = trial and lent and lent.is_trial
+        size = message.size if isinstance(message, WantEvalBatch) and not is_overdue else 0
+        lent = self._lend(session, version, size) if size else None
+        if not (lent := lent or (_Lent(version, [trial]) if trial else None)):
             return None
-        self._lent[session] = version, draws, view.clock()
-        self._covered[session] = self.steps_of(draws), places
-        return EvalBatch(version, self.lay_out(draws, schemas))
+        self._lent[session] = lent
+        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches + lent.again])
 
-    def _draw_for(self, session: TrainerSession, size: int) -> tuple[list[Draw], int]:
-        """A batch within its limits, and as how many samples that counts.
+    def _lend(self, session: TrainerSession, version: int, size: int) -> _Lent | None:
+        # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
+        scale, trainers = session.supply.scale, self.reservoir.consumers * self._view.trainers
+        size, least = math.ceil(scale * min(size, MAX_COUNT)), math.ceil(scale * LEAST_SCORED / trainers)
+        panel = self._panels.lend(version)
+        panel_size = self._panels.next_size(panel) if panel else 0
+        batches, places = self._draw_for(session, size, max(least, panel_size * max(size, least)))
+        if not batches:
+            return None
+        lent = _Lent(version, batches, places, panel, panel_size=panel_size)
+        if panel:
+            lent.again = self._in_batches(session, panel.draws, size, count_of(panel.draws))
+        if panel_size:  # a loss is known only for a whole batch, so one must end where the panel's room does
+            left, lent.batches = count_of(_first_bytes(lent.draws, self._panels.most_bytes)), []
+            for batch in batches:
+                first, rest = split(batch, left)
+                lent.batches += filter(None, (first, rest))
+                lent.to_keep, left = lent.to_keep + bool(first), left - count_of(first)
+        return lent
+
+    def _draw_for(self, session: TrainerSession, size: int, least: int) -> tuple[list[list[Draw]], int]:
+        """Batches with at least so many samples, if there are that many, and as how many they count.
 
         One that ends where a sample does not fit has a fair mean. But that sample is mostly a large one, so
         the samples of many such batches are not fair, unless all but one *begin* where another would end.
         """
-        view, supply = self._view, session.supply
-        most_bytes = min(supply.max_bytes or math.inf, view.most_batch_bytes(len(supply.batches)))
-
-        def fitting(draws: list[Draw]) -> int:
-            draws = _first_bytes(split(draws, size)[0], most_bytes)
-            return (
-                most_for_a_team(draws, supply) if supply.shares > 1 and supply.max_bytes else count_of(draws)
-            )
-
-        drawn, places = self.draw(2 * size if supply.max_bytes else size)
+        view, supply, wanted = self._view, session.supply, size * math.ceil(least / size)
+        drawn, places = self.draw(2 * wanted if supply.max_bytes else wanted)
         if not (draws := _unsuspected(drawn)):
             return [], 0
         if supply.max_bytes and view.host.random.random() * self.reservoir.consumers * view.trainers > 1:
-            first, rest = split(draws, fitting(draws))
+            first, rest = split(draws, sum(map(count_of, self._in_batches(session, draws, size, least))))
             draws = rest + first
-        count = fitting(draws)
-        return split(draws, count)[0], round(count * min(size, places) / min(size, count_of(drawn)))
+        batches = self._in_batches(session, draws, size, least)
+        return batches, round(
+            sum(map(count_of, batches)) * min(wanted, places) / min(wanted, count_of(drawn))
+        )
 
-    def _score(self, session: TrainerSession, message: EvalLoss, samples: int) -> Evaluated:
-        """A batch that is short for its rare shape counts as much as a whole one."""
-        steps, places = self._covered[session]
-        places = max(places, samples)
-        return Evaluated(
-            message.version,
-            samples,
-            message.loss,
-            session.replica.state,
-            steps=steps,
+    def _in_batches(
+        self, session: TrainerSession, draws: list[Draw], size: int, least: int
+    ) -> list[list[Draw]]:
+        """The first of these, in batches within the trainer's limits, until those have so many samples."""
+        supply, batches = session.supply, []
+        most_bytes = min(supply.max_bytes or math.inf, self._view.most_batch_bytes(len(supply.batches)))
+        while draws and least > 0:
+            first = _first_bytes(split(draws, size)[0], most_bytes)
+            count = (
+                most_for_a_team(first, supply) if supply.shares > 1 and supply.max_bytes else count_of(first)
+            )
+            batch, draws = split(draws, max(1, count))
+            batches.append(batch)
+            least -= count_of(batch)
+        return batches
+
+    def _score(self, session: TrainerSession, lent: _Lent, message: EvalLoss) -> Evaluated:
+        """A draw that is short for its rare shape counts as much as a whole one."""
+        version, state, samples = lent.version, session.replica.state, count_of(lent.draws)
+        each = [
+            Evaluated(version, count_of(batch), loss, state, scores=scores)
+            for batch, (loss, scores) in zip(lent.batches + lent.again, message.results, strict=True)
+        ]
+        drawn, again, comparison = each[: len(lent.batches)], each[len(lent.batches) :], None
+        if lent.panel:
+            comparison = self._panels.compare(lent.panel, reduce(Evaluated.pooled, again) if again else None)
+            if lent.to_keep:
+                draws = [draw for batch in lent.batches[: lent.to_keep] for draw in batch]
+                kept = reduce(Evaluated.pooled, drawn[: lent.to_keep])
+                begun = self._panels.renew(lent.panel, draws, lent.panel_size, kept)
+                comparison = comparison or begun
+        if not math.isfinite((score := reduce(Evaluated.pooled, drawn)).loss):
+            # It counts in no mean, but against its checkpoint.
+            return Evaluated(version, 0, math.inf, state, comparison=comparison)
+        places = max(lent.places, samples)
+        return replace(
+            score,
+            steps=united((step, step) for step in {draw.block.span.put.step for draw in lent.draws}),
             scores=tuple(
                 (name, mean, min(MAX_COUNT, round(over * places / samples)))
-                for name, mean, over in message.scores
+                for name, mean, over in score.scores
             ),
             unfilled=places - samples,
+            missing=self._missing(),
+            comparison=comparison,
         )
+
+    def _missing(self) -> tuple[Portion, ...]:
+        """The leader may not have heard yet of what is left out here."""
+        assignment = self._view.assignment
+        own = (portion for each in self.reservoir.left_out for portion in each.portions)
+        return gathered((*(assignment.samples.past.missing if assignment else ()), *own))
 
     def lay_out(self, draws: list[Draw], schemas: dict[str, bytes]) -> BatchRef:
         """The draw has made up for unequal chances, so a loss that is weighted by them must not."""
@@ -179,12 +276,19 @@ class EvalBuffer:
 
     def note_death(self, session: TrainerSession) -> None:
         """Its link is down. Had it reached a later version, it would have been past its evaluation."""
-        version, draws, _ = self._lent.pop(session, (-1, [], 0.0))
-        if version != session.replica.version or session.dismissed or session.replica.leaving >= 0:
+        lent = self._lent.pop(session, None)
+        if (
+            not lent
+            or lent.version != session.replica.version
+            or session.dismissed
+            or session.replica.leaving >= 0
+        ):
             return
         if session.is_computing:  # it evaluates only once it has offered its gradient
             return
-        for draw in draws:
+        if lent.panel:
+            self._panels.note_death(lent.panel)
+        for draw in lent.draws:
             block, self._has_suspects = draw.block, True
             for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
                 if draw.is_apart or count < deaths.SERVED_APART:  # only a trial can be the third
@@ -196,7 +300,7 @@ class EvalBuffer:
         """A sample that awaits one, and that no other trainer is trying."""
         if not self._has_suspects:
             return []
-        lent = [draw.block for _, draws, _ in self._lent.values() for draw in draws if draw.is_apart]
+        lent = [each.draws[0].block for each in self._lent.values() if each.is_trial]
         for block in self.reservoir.blocks:
             if block.deaths and not any(block is each for each in lent):
                 for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
@@ -213,24 +317,6 @@ class EvalBuffer:
         """It has at least one sample, if there is any."""
         fitting = most_bytes * self.reservoir.samples / max(1, self.reservoir.nbytes)
         return _first_bytes(_unsuspected(self.draw(min(size, math.ceil(2 * fitting)))[0]), most_bytes)
-
-    def steps_of(self, draws: list[Draw]) -> tuple[Steps, ...]:
-        """What these stand for. A batch has one shape of each kind, which only some steps may have."""
-        reservoir, eras = self.reservoir, self.reservoir.eras
-        steps, lacks = [each.steps if each.samples else None for each in reservoir.strata], reservoir.lacks()
-        if reservoir.reshaped_kinds:
-            steps = [None] * len(eras)
-            for draw in draws:
-                at, step = place_of(eras, draw.block.era), draw.block.span.put.step
-                steps[at] = spanning(steps[at], (step, step))
-            lacks = tuple(era.number for era, own in zip(eras, steps, strict=True) if own is None)
-        drawn_from = stretches(
-            (era.number not in lacks, own)
-            for era, own in zip(eras, steps, strict=True)
-            if own or era.samples[reservoir.use]
-        )
-        lost = [era.steps for era in eras if era.forgotten[reservoir.use]]
-        return without(drawn_from, lost if self._view.config.simulation.ranks_per_member else ())
 
 
 def _first_bytes(draws: list[Draw], most_bytes: float) -> list[Draw]:

@@ -19,7 +19,7 @@ from dataclasses import replace
 from itertools import accumulate
 from random import Random
 
-from headrace.core.stored.eras import Era, Use, place_of
+from headrace.core.stored.eras import Era, LeftOut, Use, place_of
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Loads, Weigh
 from headrace.stager.samples.shapes import ShapeIndex
@@ -40,6 +40,7 @@ class Reservoir:
         self.nbytes = self.samples = 0  # the strata's sums
         self.shapes = ShapeIndex()
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
+        self.left_out: tuple[LeftOut, ...] = ()  # see past/outdated.py
         self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
         self.latest_schemas: dict[str, bytes] = {}  # by kind, of those that `note_seen` brought

@@ -312,6 +312,7 @@ class Shuffler:
 
     def resize(self) -> None:
         """Gives each buffer its share of the node's memory."""
+        self._view.make_room_for_held_out(self.eval_buffer.wanted_bytes)
         budget, staging, buffer = self._view.budget, self._view.config.staging, self.buffer
         seen, held_out = buffer.reservoir, self.eval_buffer.reservoir
 
@@ -323,8 +324,8 @@ class Shuffler:
             room(unseen_bytes, staging.unseen_mb, buffer.unseen_bytes, buffer.blocks),
             room(budget.reservoir_bytes, staging.reservoir_mb, seen.nbytes, seen.nblocks),
         )
-        held_out.capacity = room(
-            budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks
+        self.eval_buffer.resize(
+            room(budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks)
         )
         self._view.memory.limit(self._view.shared_bytes - self.gate.arriving_bytes)  # see TRUSTED_BYTES
 

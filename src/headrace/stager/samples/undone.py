@@ -1,4 +1,4 @@
-"""The samples whose use a retrain has undone. They are unseen again, and each is served once as fresh (I13).
+"""The samples whose use a retrain has undone. They are unseen again, and each is served once more (I13).
 
 They wait here, and not in the unseen buffer: they may fill the whole reservoir, and that buffer would shed
 them as a backlog. So they keep their room in the reservoir, and take the place of replays in a batch. The
@@ -10,7 +10,8 @@ uses back. So one that the new training will not have is only *set aside*, and i
 So is a replay that three trainers have died with, until the next retrain or job.
 
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
-original, so each stager that holds it serves it.
+original, so each stager that holds it serves it. It therefore does not come as fresh, as the others do, and
+its uses are a set in the ledger: one more changes nothing.
 """
 
 import math

@@ -333,8 +333,8 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.AwaitSave(postponed):
                 return self._end_save(postponed)
             case ev.RunEvaluation(request) if self._evaluator:
-                scores = self._evaluator.score(self._copy_batch(request.ref, self._memory))
-                return ev.EvaluationRan(request.version, *scores)
+                results = [self._evaluator.score(self._copy_batch(ref, self._memory)) for ref in request.refs]
+                return ev.EvaluationRan(request.version, results)
             case ev.WarnUser(text):
                 log.warning("%s", text)
             case ev.RaiseError(text):

@@ -99,8 +99,13 @@ function drawLedger({ samples, rates, exact, phase, at_least, lost_processes, lo
       html("td", {}, n === null ? "" : percent(Math.min(1, n / (samples.offered || 1)))))));
 }
 
+function listSteps(ranges) {
+  const each = ranges.map(([first, last]) => (last > first ? `${first}–${last}` : `${first}`));
+  return (each.length > 4 ? [...each.slice(0, 2), "…", each.at(-1)] : each).join(", ");
+}
+
 function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {}, version, committed }) {
-  const covered = held_out_steps.map(([first, last]) => `${first}–${last}`).join(", ");
+  const covered = listSteps(held_out_steps);
   const numbered = (n) => (n < 0 ? "–" : whole(n));
   put("#loss h2 small", curves.versions_each > 1 ? `mean of each ${whole(curves.versions_each)} versions` : "by version");
   put("#loss .figures",
@@ -131,7 +136,7 @@ function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {
 function drawRuns({ runs = [] }) {
   $("#runs").hidden = !runs.length;
   put("#runs .figures", runs.map(({ run, phase, version, held_out_loss, held_out_steps }) => {
-    const covered = (held_out_steps ?? []).map(([first, last]) => `${first}–${last}`).join(", ");
+    const covered = listSteps(held_out_steps ?? []);
     const label = [run.split("/").pop(), phase, version > 0 && `version ${version}`, covered && `steps ${covered}`];
     return figure(digits(held_out_loss), label.filter(Boolean).join(", "), "color: var(--held)");
   }));
