@@ -151,7 +151,9 @@ class Training:
     def evaluate(self, batch: Any) -> float:
         loss = random.random()
         self.model.drift += 1000
-        self.record("score", v=self.trainer.version, samples=self.listed(batch), loss=loss)
+        self.record(
+            "score", v=self.trainer.version, samples=self.listed(batch), loss=loss, repeat=batch.is_repeat
+        )
         return loss
 
     def obey(self, order: Event) -> None:

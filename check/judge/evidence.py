@@ -7,6 +7,7 @@ goes by its column `c` of the model, and lists each sample with its freshness, s
 import json
 import math
 from collections import Counter, defaultdict
+from collections.abc import Container
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -170,8 +171,30 @@ class Evidence:
 
     @cached_property
     def used(self) -> dict[Sample, int]:
-        """The samples in the final model, each with the version that had it fresh."""
-        return {key: g["base"] + 1 for g in self.applied if g["c"] in self.tally for key in fresh_of(g)}
+        """The samples in the final model, each with the version that had it fresh, or first from a save."""
+        return self.used_in(self.tally)
+
+    def used_in(self, tally: Container[int]) -> dict[Sample, int]:
+        """A sample whose use a retrain undid comes from an earlier job's save as a replay does."""
+        used: dict[Sample, int] = {}
+        undone_at: dict[Sample, float] = {}  # when the first such use was
+        resumes = [e["t"] for e in self.events["resuming"]]
+        for g in self.applied:
+            if g["c"] in tally:
+                began = max((t for t in resumes if t < g["t"]), default=-math.inf)
+                for key in samples_of(g) if undone_at else ():
+                    if undone_at.get(key, math.inf) < began:
+                        used.setdefault(key, g["base"] + 1)
+                used.update(dict.fromkeys(fresh_of(g), g["base"] + 1))
+            elif self.was_abandoned(g["base"] + 1):
+                for key in fresh_of(g):
+                    undone_at.setdefault(key, g["t"])
+        return used
+
+    @cached_property
+    def from_saves(self) -> set[Sample]:
+        """Those of `used` that no gradient in the final model had fresh."""
+        return self.used.keys() - {key for g in self.applied if g["c"] in self.tally for key in fresh_of(g)}
 
     @cached_property
     def scored(self) -> set[Sample]:

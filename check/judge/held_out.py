@@ -2,13 +2,16 @@
 
 import math
 from collections import defaultdict
-from itertools import combinations
+from itertools import chain, islice, product
 
 from check.clients.data import PAIRED, target_steps
 from check.judge.evidence import UNKNOWN, Evidence
+from check.records import Event
 
 FOR_TRAINING = ("used", "buffer_full", "thinned", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
+MOST_TRIES = 1 << 17  # choices of the batches that a loss may be from
+MOST_RANGES = 256  # of steps. A score with more joins the nearest.
 
 
 def judge(ev: Evidence) -> None:
@@ -71,24 +74,43 @@ def _kept_apart(ev: Evidence) -> None:
 
 
 def _losses(ev: Evidence) -> None:
-    """A score may be lost on its way, so a loss is the mean of some of its version's."""
-    scores = defaultdict(list)
+    """A score may be lost on its way, so a loss is the mean of what some of its version's trainers scored.
+
+    One batch of a trainer's may not count: the trial of a sample, or a teammate's rows where it had none.
+    """
+    scores: dict[int, dict[str, list[Event]]] = defaultdict(lambda: defaultdict(list))
     for e in ev.events["score"]:
-        scores[e["v"]].append(e)
-    for v, loss, samples, _, steps in ev.final["scores"]:
-        within = (e for e in scores[v] if all(any(a <= s[2] <= b for a, b in steps) for s in e["samples"]))
-        given = [(len(e["samples"]), e["loss"]) for e in within][:14]
-        subsets = (some for n in range(len(given), 0, -1) for some in combinations(given, n))
-        true = any(
-            sum(n for n, _ in some) == samples
-            and math.isclose(sum(n * x for n, x in some) / samples, loss, rel_tol=1e-5)
-            for some in subsets
-        )
+        if not e["repeat"]:
+            scores[e["v"]][e["by"]].append(e)
+    for v, loss, samples, _, steps, missing in ev.final["scores"]:
+        whole = [[own, []] for own in scores[v].values()]
+        but_one = [[own, [], *(own[:at] + own[at + 1 :] for at in range(len(own)))] for own, _ in whole]
+        choices = islice(chain(product(*whole), product(*but_one)), MOST_TRIES)
+        true = any(_is_from([*chain(*choice)], loss, samples, steps) for choice in choices)
+        given = [[(len(e["samples"]), e["loss"]) for e in own] for own, _ in whole]
         ev.check(
             "H4", true, f"version {v}'s held-out loss is {loss} on {samples} of steps {steps}, from {given}"
         )
+        for kind, members, lost in missing:
+            puts = [key for key in ev.puts if kind in (None, key[3])]
+            ends = {member for pair in members for member in pair}
+            true = ends <= {key[0] // 2 if ev.mix["members"] else 0 for key in puts}
+            true &= {step for pair in lost for step in pair} <= {key[2] for key in puts}
+            ev.check(
+                "H4", true, f"version {v} misses {kind} of members {members} at {lost}, which nobody put"
+            )
     if ev.held_out_steps and len(ev.listed) > FAIR_TRIAL:
         ev.check("H6", ev.final["scores"], f"none of {len(ev.listed)} versions has a held-out loss")
+
+
+def _is_from(batches: list[Event], loss: float, samples: int, steps: list[list[int]]) -> bool:
+    if sum(len(e["samples"]) for e in batches) != samples:
+        return False
+    mean = sum(len(e["samples"]) * e["loss"] for e in batches) / samples
+    scored = {sample[2] for e in batches for sample in e["samples"]}
+    named = {step for first, last in steps for step in range(first, last + 1)}
+    is_named = scored == named or (scored < named and len(steps) == MOST_RANGES)
+    return is_named and math.isclose(mean, loss, rel_tol=1e-5)
 
 
 def _expired(ev: Evidence) -> tuple[set[int], set[int]]:

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from check.judge.evidence import UNKNOWN, Evidence, fresh_of
+from check.judge.evidence import UNKNOWN, Evidence
 from check.records import Event
 
 LOSSES = ("lost", "link_lost")
@@ -42,7 +42,7 @@ def _reading(ev: Evidence, name: str, claim: Event) -> None:
                 f"{name}: {keeper} exited with 0 at commit {claim['committed']}, and alone gives {finds}",
             )
     if name.startswith("crashed") and claim["export"].get("v") == claim["committed"]:
-        saved = {key for c, _ in claim["export"]["tally"] for key in fresh_of(ev.gradients[c])}
+        saved = set(ev.used_in(dict(claim["export"]["tally"])))
         said = {key for key, fate in fates.items() if fate.state == "used"}
         ev.check(
             "F9",

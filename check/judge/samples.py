@@ -21,7 +21,7 @@ def judge(ev: Evidence) -> None:
         for key in (tuple(s[:5]) for s in g["samples"] if not s[5] and g["c"] in ev.tally):
             ev.check(
                 "F6",
-                ev.used.get(key, NEVER) <= g["base"],
+                ev.used.get(key, NEVER) <= g["base"] + (key in ev.from_saves),
                 "{} was replayed at {}, and no earlier version that survives has it",
                 key,
                 g["base"],

@@ -15,3 +15,5 @@ The same rule was put into a score's `steps`, and was undone. Saved pairs are al
 **What is left.** A score's `steps` and `forgotten`. Both would have to be kept by kind.
 
 **Test.** `test_saved_samples_claim_no_step_whose_pairs_are_left_out`, and for the rest `tests/known/faults/left_out_pairs_are_not_listed_as_forgotten.py`.
+
+**Ended** by [a later change](../comparing-checkpoints.md), whose tests have replaced its scripts.

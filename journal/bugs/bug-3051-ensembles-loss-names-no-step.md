@@ -11,3 +11,5 @@
 **Options and wrong guesses.** We first blamed the fix for [3048](bug-3048-left-out-pairs-count-as-covered.md), and undid half of that. The seed then failed alike. The judge was not changed.
 
 **Test.** `tests/known/faults/ensembles_loss_names_no_step.py`, which is expected to fail.
+
+**Ended** by [a later change](../comparing-checkpoints.md), whose tests have replaced its scripts.

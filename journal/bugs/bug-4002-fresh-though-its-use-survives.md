@@ -16,3 +16,5 @@
 
 **With no fault.** An independent check resumed a run on two stagers and retrained it: 960 of 960 saved samples were fresh twice, and none on one stager. I13 had that as an exception, and it is now listed with this bug.
 `tests/known/faults/fresh_on_every_node_after_a_resume.py` shows it. No fix was tried.
+
+**Ended** by [a later change](../saved-samples-are-not-fresh.md), whose tests have replaced its scripts.

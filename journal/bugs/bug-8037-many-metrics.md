@@ -14,3 +14,5 @@ That can now happen only on a node whose own trainers give over 256.
 **Cost.** A decision can be about 20 kB, if trainers give so many long names.
 
 **Test.** `test_a_version_has_the_names_of_many_trainers_and_always_one_that_all_give` in `tests/protocol/test_annotation.py`.
+
+**Ended** by [a later change](../comparing-checkpoints.md), whose tests have replaced its scripts.

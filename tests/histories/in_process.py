@@ -27,6 +27,7 @@ from headrace.core.stored.undoing import Undone
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.recovery.takeovers import Takeover
 from headrace.stager.past.carry_over import CarryOver
+from headrace.stager.samples.blocks import lay_out
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.storage.sample_files import Folder, SampleReader
@@ -58,7 +59,7 @@ class Node:
             SimpleNamespace(random=random, now=float),
             SimpleNamespace(held_out_bytes=1e6),
         )
-        view.memory = SimpleNamespace(take=lambda nbytes: np.empty(nbytes, np.uint8))
+        view.memory = SimpleNamespace(locate=lambda _: 0, take=lambda nbytes: np.empty(nbytes, np.uint8))
         view.event_buffer = SimpleNamespace(recollection=None, troubles=[])
         self.buffer, self.folder, self.calls = ReplayBuffer(run.config, random, None), SmallDisk(run), []
         reservoirs = self.buffer.reservoir, EvalBuffer(view).reservoir
@@ -139,17 +140,17 @@ class Job:
         for node in self.nodes:
             draws = node.buffer.draw(8, fill=True) if node.buffer.ready or node.buffer.seen else []
             node.buffer.mark_used(draws, self.version)
+            parts, _ = lay_out(draws, node.view.memory, {})
             batch = [
-                ((draw.span.put.step, index), draw.fresh or draw.is_redone)
-                for draw in draws
-                for index in range(draw.span.lo, draw.span.hi)
+                ((part.span.put.step, index), part.fresh)
+                for part in parts
+                for index in range(part.span.lo, part.span.hi)
             ]
             self.batches.append((self.version, batch))
-            partials.append(partial := PartialSum(0, node.view.me, 0, [], sum(dict(batch).values()), 0, b""))
-            partial.redone = sum(len(draw.span) for draw in draws if draw.is_redone)
-            partial.carried = sum(
-                len(draw.span) for draw in draws if draw.is_redone and draw.block.is_carried
-            )
+            recorded = sum(len(part.span) for part in parts if part.is_recorded)
+            partials.append(partial := PartialSum(0, node.view.me, 0, [], recorded, 0, b""))
+            partial.redone = sum(len(part.span) for part in parts if part.is_redone)
+            partial.carried = sum(len(part.span) for part in parts if part.is_carried)
         self.enter(Version(Decision(self.version), partials, 0.0))
 
     def commit(self, retraining=None):

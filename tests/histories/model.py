@@ -24,10 +24,9 @@ ROWS = 12  # of a step, which takes several batches
 class Run:
     directory: Path
     steps: set = field(default_factory=set)  # that its own simulations have put
-    uses: dict = field(default_factory=lambda: defaultdict(list))  # each sample's fresh ones, as versions
+    uses: dict = field(default_factory=lambda: defaultdict(list))  # each sample's that count, as versions
     saved: set = field(default_factory=set)
     borrows: bool = False  # its save is another run's, which may delete it
-    has_one_witness: bool = True  # one stager has seen every use, and has saved it
 
 
 def history_of(version, forks):
@@ -111,11 +110,9 @@ class History:
                     job.retrain(random.random() if event == "back" else None)
             self.story.append(ending := random.choice(["drain", "drain", "stop", "kill", "fill"]))
             getattr(job, ending)()
-        run.has_one_witness &= nodes == 1
         self.judge_uses(run, job)
         if is_whole := replays and ending in ("drain", "stop"):
             run.saved, run.borrows = run.saved | committed, False
-        run.has_one_witness &= ending in ("drain", "stop")
         if replays and ending == "drain":
             history = history_of(job.version, job.forks)
             assert not [each for each in run.saved if history.isdisjoint(run.uses[each])], "not served again"
@@ -134,11 +131,12 @@ class History:
             history = history_of(version, job.forks)
             for sample, is_fresh in batch:
                 assert sample[0] in run.steps, "another run's sample was served"
-                stands = [each in history for each in run.uses[sample]]
-                is_unwitnessed = sample in run.saved and not run.has_one_witness and not all(stands)
-                assert not (is_fresh and any(stands)) or is_unwitnessed, "a sample was fresh twice"
-                assert is_fresh or any(stands), "an undone sample was replayed"
-                run.uses[sample] += [version] * is_fresh
+                stands = any(each in history for each in run.uses[sample])
+                assert not (is_fresh and stands), "a sample was fresh twice"
+                assert not (is_fresh and sample in run.saved), "a saved sample was called fresh"
+                is_redone = sample in run.saved and run.uses[sample] and not stands
+                assert is_fresh or stands or is_redone, "an undone sample was replayed"
+                run.uses[sample] += [version] * bool(is_fresh or is_redone)
 
     def judge_disk(self, last):
         for run in self.runs:

@@ -133,6 +133,34 @@ def test_saved_samples_that_only_look_like_the_new_ones_are_left_out_and_kept(la
         assert how in job.nodes[0].view.event_buffer.troubles[0] and first.exists()
 
 
+@pytest.mark.parametrize(("nodes", "is_killed"), [(2, False), (1, True)])
+def test_saved_samples_that_a_retrain_undid_are_trained_on_again_and_are_never_fresh(
+    launch, nodes, is_killed
+):
+    train(launch(), range(8))
+    with launch(nodes) as job:
+        job.retrain(None)
+        while job.nodes[0].buffer.undone.samples:
+            job.round()
+        job.commit() if is_killed else job.drain()
+    with launch() as last:
+        last.drain()
+    served = [each for _, batch in job.batches + last.batches for each in batch]
+    assert len(dict(served)) == 8 * ROWS and not any(is_fresh for _, is_fresh in served)
+
+
+def test_pairs_that_are_left_out_are_forgotten_though_another_kind_has_their_steps(launch):
+    for steps, schema in (range(4), ONE), (range(4, 8), FIVE):
+        with launch() as job:
+            for step in steps:
+                job.nodes[0].add(step, SCHEMA, 1.0, kind="probes")
+            job.train(steps, schema)
+            job.report()
+            forgotten = job.state.past.figures()["forgotten"]
+            job.drain()
+    assert forgotten == {"replayed": {"samples": 4 * ROWS, "steps": [[0, 3]], "kinds": ["k"]}}
+
+
 @pytest.mark.parametrize("how", ["refuses", "dies"])
 def test_what_a_retrain_will_not_have_is_saved_and_comes_back_with_the_next(launch, tmp_path, how):
     with launch() as job:

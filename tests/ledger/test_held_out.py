@@ -43,7 +43,7 @@ def test_scores_are_pooled_by_version_and_a_restore_undoes_them():
     book = Book().update().update()
     for stager, score in ((STAGER, (1, 30, 1.0)), (STAGER, (2, 5, 9.0)), (NEIGHBOUR, (1, 10, 5.0))):
         book.write(stager, Evaluated(*score))
-    assert book.read().held_out_losses() == [(1, 2.0, 40, True, ()), (2, 9.0, 5, True, ())]
+    assert book.read().held_out_losses() == [(1, 2.0, 40, True, (), None), (2, 9.0, 5, True, (), None)]
     assert [score.survives for score in book.restore(0).read().held_out_losses()] == [False, False]
 
 
@@ -82,4 +82,4 @@ def test_a_score_with_another_digest_than_its_versions_is_left_out():
     book = Book().update().update()
     state = book.read().versions()[1].state
     book.write(STAGER, Evaluated(1, 10, 900.0, state + 1), Evaluated(1, 30, 1.0, state))
-    assert book.read().held_out_losses() == [(1, 1.0, 30, True, ())]
+    assert book.read().held_out_losses() == [(1, 1.0, 30, True, (), None)]

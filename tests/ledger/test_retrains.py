@@ -60,11 +60,26 @@ def test_a_restore_of_a_second_use_lets_a_third_follow():
     assert not second_uses(book.restore(2).update(span(0, 6)))
 
 
-@pytest.mark.parametrize(("again", "is_right"), [(span(2, 6), True), (span(1, 6), False)])
-def test_only_an_undone_sample_of_an_earlier_job_may_be_fresh_on_several_stagers(again, is_right):
-    book = Book().update(span(0, 2)).commit().update(span(2, 6)).commit()
-    retrain(book.turn(Phase.CLOSED).turn(Phase.RUNNING).update(), 1).update(again).update(span(2, 6))
-    assert bool(second_uses(book)) != is_right
+SAVED = {"carried_spans": 1}  # the receipt's last span is of saved samples
+
+
+def resumed():
+    book = Book().update(span(0, 2)).commit().update(span(2, 5)).commit()
+    return book.turn(Phase.CLOSED).turn(Phase.RUNNING).update()
+
+
+def test_the_uses_of_saved_samples_are_a_set_and_no_sample_is_fresh_twice():
+    book = (
+        retrain(resumed(), 1).update(span(5, 6), span(2, 5), partial=SAVED).update(span(2, 5), partial=SAVED)
+    )
+    assert book.read().totals()["used"] == 6 and not second_uses(book)
+    assert second_uses(book.update(span(5, 6), span(2, 5), partial=SAVED))
+    assert second_uses(retrain(resumed(), 1).update(span(2, 5)).update(span(2, 5)))
+
+
+def test_a_saved_samples_use_is_recorded_only_after_a_retrain():
+    violations = resumed().update(span(2, 5), partial=SAVED).read().audit()
+    assert any("with no retrain to allow it" in each.sentence for each in violations)
 
 
 def test_a_score_under_a_restores_number_stands_when_the_restore_is_repeated():
@@ -77,14 +92,9 @@ def test_a_score_under_a_restores_number_stands_when_the_restore_is_repeated():
     assert log_state.named_scores["error"].version == 3
 
 
-def test_shrinking_keeps_a_use_within_its_job(tmp_path):
-    book = Book().update(span(0, 6)).commit().turn(Phase.CLOSED).turn(Phase.RUNNING)
-    retrain(aged(aged(book.update().commit())).update(), -1).update(span(0, 6)).update(span(0, 6))
+def test_shrinking_keeps_the_uses_of_saved_samples_a_set(tmp_path):
+    book = retrain(aged(resumed().commit()), -1)
+    for _ in range(2):
+        aged(aged(book.update(span(0, 5), partial=SAVED).commit()))
     for ledger in compacted(book, tmp_path, LedgerSettings(shrink_after_s=1), every=8, most_kept=1):
-        assert not [each for each in ledger.audit() if "a second time" in each.sentence]
-
-
-def test_a_sample_that_was_redone_before_it_was_saved_is_not_fresh_in_the_next_job():
-    book = retrain(Book().update(span(0, 6)), -1).update(span(0, 3)).commit()
-    assert not second_uses(book.turn(Phase.CLOSED).turn(Phase.RUNNING).update(span(3, 6)).update(span(3, 6)))
-    assert second_uses(book.update(span(0, 3)))
+        assert not [each for each in ledger.audit() if "used f" in each.sentence]

@@ -45,6 +45,14 @@ def test_a_version_has_the_names_of_many_trainers_and_always_one_that_all_give(t
     assert latest["watched"] == (trainers - 1) / 2
 
 
+def test_a_name_that_one_node_had_no_room_for_has_no_mean_and_one_that_all_give_has():
+    names = [(("all", 1.0, 8), *((f"{n}.{k}", 1.0, 8) for k in range(14))) for n in range(20)]
+    names[0] += (("shared", 100.0, 4),)
+    other = Measures((("shared", 0.0, 16), ("all", 3.0, 160)))
+    means = {name: mean for name, mean, _ in pool([pool([pool(map(Measures, names))]), other]).metrics}
+    assert "shared" not in means and means["all"] == 2
+
+
 def test_pooled_measures_stay_within_the_bounds_of_a_message():
     parts = [Measures(((f"{n:02}", LARGEST_METRIC, 1 << 48),)) for n in range(400)]
     pooled = pool(parts * 3)

@@ -27,9 +27,11 @@ def the_oldest(buffer, size):
 def with_a_killer(homes, most_deaths):
     """Yields the run, that sample, and the samples of each evaluation that it has ended."""
     evaluate, killers, deaths = TrainingLoop._evaluate, set(), []
+    dead = set()  # a simulated process goes on to an evaluation's next batch after its exit
 
     def evaluate_or_die(loop, parts):
-        if killers & samples_in(parts) and len(deaths) < most_deaths:
+        if killers & samples_in(parts) and len(deaths) < most_deaths and loop.id not in dead:
+            dead.add(loop.id)
             deaths.append(samples_in(parts))
             loop._process.exit()
         return evaluate(loop, parts)

@@ -63,7 +63,7 @@ def test_the_next_job_replays_and_evaluates_the_last_and_its_save_replaces_that_
         assert shares_from(run, requeue(run)) == pytest.approx([0.6, 0.6], abs=0.25)
         seen = status(run)
         assert (seen["forgotten"], seen["carry_over_errors"]) == ({}, [])
-        assert len(seen["held_out_steps"]) == 1 and jobs_saved(run) == [0, 0]
+        assert seen["held_out_steps"] and not seen["held_out_missing"] and jobs_saved(run) == [0, 0]
         requeue(run)
         assert jobs_saved(run) == [1, 1]
 

@@ -306,6 +306,8 @@ class Checks:
         """No gradient, applied or not, saw a held-out step; evaluations saw no other, and are on record."""
         truth, holdout = self._truth, Holdout(self._config)
         evaluated = {part.span.put for evaluation in truth.evaluations for part in evaluation.parts}
+        if any(p.span.put not in evaluated for each in truth.repeated_evaluations for p in each.parts):
+            yield "samples were scored again that never were before"
         reported = {
             put_id for put_id, fates in self._fates.items() if any(f.state == "held_out" for f, _ in fates)
         }
@@ -335,12 +337,16 @@ class Checks:
                 *truth.computed.get(evaluation.version, ()),
             }:
                 yield f"an evaluation of version {evaluation.version} was taken with other weights"
-        for version, loss, samples, _, covered in self.ledger.held_out_losses():
+        for version, loss, samples, _, covered, _ in self.ledger.held_out_losses():
             # A score may die with its stager, so only the bounds are known unless all are there.
             parts = [part for each in truth.evaluations if each.version == version for part in each.parts]
             within = [part for part in parts if any(a <= part.span.put.step <= b for a, b in covered)]
             if sum(len(part.span) for part in within) < min(samples, sum(len(part.span) for part in parts)):
                 yield f"the loss of version {version} is from other steps than it says"
+            if {step for a, b in covered for step in range(a, b + 1)} - {
+                part.span.put.step for part in parts
+            }:
+                yield f"the loss of version {version} names steps that it did not score"
             losses, sizes = zip(*evaluations.pop(version, [(np.nan, 0)]), strict=True)
             if not (samples <= sum(sizes) and min(losses) - 1e-9 <= loss <= max(losses) + 1e-9):
                 yield f"the loss of version {version} is not from its evaluations"

@@ -32,6 +32,7 @@ def scores_are_pooled_without_their_weights(patch):
             self.version,
             self.samples + other.samples,
             (self.loss + other.loss) / 2,
+            self.state,
             steps=self.steps + other.steps,
         )
 

@@ -37,6 +37,7 @@ class TrainingLoop(Receiver):
         self._process, self._scenario, self._truth, self._find_stager = process, scenario, truth, stager
         self.id, self.machine = new_id(process.random), process.machine
         self.replica = Replica(truth, self.id, 0 if scenario.same_start else self.id)
+        self._is_repeat = False  # of the batch that was copied last
         training = scenario.config.training
         evaluator = Evaluator(training.evaluate_every, self._evaluate) if training.held_out_share else None
         self.driver = ReplicaDriver(
@@ -313,6 +314,7 @@ class TrainingLoop(Receiver):
     def _copy(self, ref: BatchRef, memory: Bytes) -> list[Part]:
         self._truth.served(ref.parts, memory)
         self._copied.append(ref.batch)
+        self._is_repeat = ref.is_repeat
         for part in ref.parts:
             if part.fresh:
                 self._truth.takers[part.span.put].append(
@@ -328,7 +330,8 @@ class TrainingLoop(Receiver):
 
     def _evaluate(self, parts: list[Part]) -> tuple[float, tuple[()]]:
         loss = self._process.random.random()
-        self._truth.evaluations.append(Evaluation(self.driver.version, self.replica.digest(), parts, loss))
+        noted = self._truth.repeated_evaluations if self._is_repeat else self._truth.evaluations
+        noted.append(Evaluation(self.driver.version, self.replica.digest(), parts, loss))
         return loss, ()
 
     def _on_version(self, version: int, how: str) -> None:

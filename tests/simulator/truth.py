@@ -67,6 +67,7 @@ class Truth:
         self.missed_on: set[int] = set()  # versions on which some gradient was computed in vain
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []
+        self.repeated_evaluations: list[Evaluation] = []  # which only compare checkpoints
         self.initial: set[int] = set()
         self.job, self.replacement, self.joins = 1, 0, False  # of the trainers that start from now on
         self.steps: dict[int, Step] = {}  # by the state that resulted

@@ -51,32 +51,13 @@ def test_a_save_names_the_kind_that_is_too_large_for_it(run, use, nbytes):
     assert ["Samples of 'mesh' are too large" in each for each in said] == [True] * (nbytes == MB)
 
 
-@pytest.mark.parametrize("later_bytes", [8, 16])
-def test_an_evaluation_claims_only_the_steps_whose_shape_it_has(run, later_bytes):
+def test_evaluations_have_the_steps_of_each_shape_in_turn(run):
     buffer = EvalBuffer(view_of(run))
     buffer.reservoir.follow([Era(n, samples=(0, 10), steps=(10 * n, 10 * n + 9)) for n in (0, 1)], 1)
     for step in range(20):
-        keep(buffer.reservoir, step, "mesh", later_bytes if step >= 10 else 8, era=step // 10)
-    seen = set()
-    for _ in range(20):
-        draws, _ = buffer.draw(20)
-        steps = [draw.span.put.step for draw in draws]
-        assert buffer.steps_of(draws) == ((min(steps), max(steps)),)
-        seen.update(steps)
-    assert seen == set(range(20))
-
-
-@pytest.mark.parametrize(
-    ("per_member", "lost", "claimed"),
-    [(1, (0, 9), ()), (1, (3, 5), ((0, 2), (6, 9))), (0, (0, 9), ((0, 9),))],
-)
-def test_an_evaluation_claims_no_step_of_which_members_are_forgotten(tmp_path, per_member, lost, claimed):
-    create_run(tmp_path, {"simulation": {"ranks": 2, "ranks_per_member": per_member}})
-    buffer = EvalBuffer(view_of(Run.open(tmp_path)))
-    buffer.reservoir.follow([Era(0, 0, (0, 3), lost, (False, True)), Era(1, 0, (0, 10), (0, 9))], 1)
-    for step in range(10):
-        keep(buffer.reservoir, step, "mesh", 8, era=1)
-    assert buffer.steps_of(buffer.draw(10)[0]) == claimed
+        keep(buffer.reservoir, step, "mesh", 16 if step >= 10 else 8, era=step // 10)
+    drawn = {frozenset(draw.span.put.step for draw in buffer.draw(20)[0]) for _ in range(20)}
+    assert drawn == {frozenset(range(10)), frozenset(range(10, 20))}
 
 
 @pytest.mark.parametrize("place", ["~/saves", "$HOME/saves"])

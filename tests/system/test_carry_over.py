@@ -72,7 +72,8 @@ def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_datase
     status = job(run, 1, nodes=1, carry_over_dir=str(elsewhere))
     by_step = headrace.Ledger.open(run).used_by_step()
     held_out = [step for step in range(2 * STEPS) if not by_step[step][0]]
-    assert status["held_out_steps"] == [[held_out[0], held_out[-1]]]
+    scored = {step for first, last in status["held_out_steps"] for step in range(first, last + 1)}
+    assert scored <= set(held_out) and min(scored) < STEPS and not status["held_out_missing"]
     assert headrace.SavedSamples(run, held_out=True).steps == ((held_out[0], held_out[-1]),)
     assert (status["forgotten"], status["carry_over_errors"]) == ({}, [])
     (file,) = files_with_samples(tmp_path)
@@ -130,6 +131,21 @@ def test_saved_samples_claim_no_step_of_which_a_member_is_forgotten(tmp_path):
             saved = headrace.SavedSamples(run, held_out=held_out)
         assert lost[held_out] and {item["@id"].rank for item in saved} == {1}
         assert not any(first <= step <= last for step in lost[held_out] for first, last in saved.steps)
+    score = headrace.Ledger.open(run).held_out_losses()[-1]
+    assert score.steps and score.missing == (("default", ((0, 0),), ((min(lost[1]), max(lost[1])),)),)
+
+
+def test_a_score_says_which_kind_is_left_out(tmp_path):
+    training = {"held_out_share": 0.3, "held_out_steps": 4, "evaluate_every": 1, "train_on_versions": 40}
+    for number, settings in enumerate([{"training": training}, None]):
+        with headrace.LocalRun(
+            run := tmp_path / "run", **commands(number, "pairs"), settings=settings
+        ) as launch:
+            launch.wait(120)
+    status = headrace.status(run)
+    ((kind, members, steps),) = (each.values() for each in status["held_out_missing"])
+    assert (kind, members) == ("pairs", [[0, 0]]) and steps[-1][1] < STEPS
+    assert [each["kinds"] for each in status["forgotten"].values()] == [["pairs"]] * 2
 
 
 def test_saved_samples_claim_no_step_whose_pairs_are_left_out(tmp_path):

@@ -129,7 +129,7 @@ def test_trainers_that_are_started_by_hand_go_back_with_another_rate_though_the_
         assert all(
             each["held_out_loss"] == pytest.approx(scores[each["held_out_version"]]) for each in rivals
         )
-        best = min(reversed(rivals), key=lambda each: each["held_out_loss"])["version"]
+        (best,) = (each["version"] for each in rivals if each["best"])
         assert user.export("--best", "--optimizer")["version"] == best
         assert re.search(rf" {version - 1} .* undone", ended(user.verb("checkpoints"), 0))
         assert "The run has closed" in ended(user.verb("retrain"), 2)

@@ -57,7 +57,8 @@ def loss_of(batch):
 def evaluate(batch):
     loss, kinds = loss_of(batch), batch.kinds.values()
     wrong = [wrong for samples in kinds for wrong in wrong_fields(samples)]
-    notes.write_evaluation(trainer.version, batch, loss, wrong, model.norm.training)
+    if wrong or not batch.is_repeat:
+        notes.write_evaluation(trainer.version, batch, loss, wrong, model.norm.training)
     return loss
 
 

@@ -237,6 +237,8 @@ class Batch:
     Attributes:
         kinds (dict[str, Samples]): For each kind that this node has seen so far, even if none is in this
             batch.
+        is_repeat (bool): True if `evaluate` gets it only to compare a checkpoint with an earlier one. It is
+            then no part of the held-out loss.
     """
 
     def __init__(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement | None = None) -> None:
@@ -247,6 +249,7 @@ class Batch:
         self.kinds = {
             kind: Samples(kind, ref.schemas[kind], parts[kind], memory, config, place) for kind in parts
         }
+        self.is_repeat = ref.is_repeat
         self._parts, self._shortened_to = ref.parts, 0
 
     def __len__(self) -> int:

@@ -72,6 +72,7 @@ class BatchRef(Message):
     parts: list[Part]
     schemas: dict[str, bytes]  # of every kind seen so far
     mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
+    is_repeat: bool = False  # see Batch
 
 
 class Recall(Message):

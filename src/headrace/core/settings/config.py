@@ -142,7 +142,7 @@ class TrainingSettings(Section, frozen=True):
     held_out_draw: HeldOutDraw = "digits"  # another only for a run of an earlier release: see migrations.py
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     # The named score whose lowest value makes a checkpoint the best; after a "-", whose highest.
-    best_by: Annotated[str, Meta(max_length=65)] = ""  # by default, the held-out loss
+    best_by: Annotated[str, Meta(max_length=65)] = ""  # by default, the loss on the same held-out samples
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = (
         32.0  # for each fresh sample; stager/samples/serving.py

@@ -175,7 +175,8 @@ class EvalBuffer:
         if not (lent := lent or (_Lent(version, [trial]) if trial else None)):
             return None
         self._lent[session] = lent
-        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches + lent.again])
+        again = [replace(self.lay_out(batch, schemas), is_repeat=True) for batch in lent.again]
+        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches] + again)
 
     def _lend(self, session: TrainerSession, version: int, size: int) -> _Lent | None:
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
@@ -293,6 +294,8 @@ class EvalBuffer:
             for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
                 if draw.is_apart or count < deaths.SERVED_APART:  # only a trial can be the third
                     block.deaths = deaths.noted(block.deaths, Death(lo, hi, session.trainer))
+                if count + 1 >= deaths.SERVED_APART:
+                    self._panels.give_up(Draw(block, lo, hi, False).span)
             if draw.is_apart and next(deaths.counts(block.deaths, draw.lo, draw.hi))[2] >= deaths.FATAL:
                 log.warning("Three trainers died evaluating %s, so it is left out from now on", draw.span)
 

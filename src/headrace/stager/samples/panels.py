@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from headrace.core.columns import Columns
 from headrace.core.messages.assignment import RecoveryOrders
+from headrace.core.samples import Span
 from headrace.core.stored.records import Comparison, Evaluated
 from headrace.stager.samples.blocks import Draw, StoredBlock
 from headrace.stager.samples.held_out import HeldOutReservoir
@@ -110,6 +111,13 @@ class Panels:
         panel.deaths += 1
         if panel.deaths >= MOST_DEATHS:
             panel.draws, panel.scores = [], []
+
+    def give_up(self, suspects: Span) -> None:
+        """Any panel that has some of these samples, which may be what kills trainers."""
+        for panel in self._panels:
+            spans = (draw.span for draw in panel.draws if draw.block.span.put == suspects.put)
+            if any(span.lo < suspects.hi and suspects.lo < span.hi for span in spans):
+                panel.draws, panel.scores = [], []
 
     def _held_out(self) -> float:
         return sum(map(self._reservoir.due, range(len(self._reservoir.strata))))

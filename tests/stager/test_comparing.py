@@ -1,0 +1,115 @@
+"""Checkpoints are compared on the same held-out samples, and not at all where there are none."""
+
+import math
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec import msgpack
+
+from headrace.core.errors import HeadraceError
+from headrace.core.settings.config import MB, Config, StagingSettings, TrainingSettings
+from headrace.core.settings.memory_budget import SAMPLE_OVERHEAD, Models, divide_trainer_node
+from headrace.core.stored.checkpoints import choose, describe_checkpoints
+from headrace.core.stored.eras import Portion, gathered, united
+from headrace.protocol.log.standings import Standings
+from tests.stager.best_checkpoints import EVERY, STEPS, STREAMS, TRAININGS, Leader, Stager, regrets
+
+
+def play(leader, stagers, factors, first=1, hardness=lambda step, row: (1 + step) * (1 + row)):
+    """Each checkpoint's loss is its factor times the sample's own, which grows with the step."""
+    for number, factor in enumerate(factors, first):
+        leader.commit(version := EVERY * number)
+        for stager in stagers:
+            for step in STEPS[4 * number :][:4]:
+                stager.take(step)
+            leader.enter(stager.evaluate(version, version, 16, lambda *at, by=factor: by * hardness(*at))[0])
+        leader.standings = msgpack.decode(msgpack.encode(leader.standings), type=Standings)
+
+
+def best(leader, by=""):
+    return choose(leader.pointer, "best", by).version // EVERY
+
+
+@pytest.mark.parametrize(
+    ("factors", "number"),
+    [
+        ([1 - n / 1000 for n in range(12)], 12),
+        ([1, 0.99, 0.98, 0.97, 0.975, 0.99, 1, 1.01], 4),
+        ([1, 0.9, 1e30, 1e20, 0.8, 0.85], 5),
+        ([1, 0.9, math.nan, math.inf, 0.8, 0.85], 5),
+        ([1e-40, 0.9e-40, 0.95e-40], 2),
+        ([1, 0.5, -0.5, -0.6, -0.55, 0.2], 4),
+    ],
+)
+def test_the_best_is_found_however_much_the_samples_differ(factors, number):
+    play(leader := Leader(), [Stager(Random(0)), Stager(Random(1))], factors)
+    assert best(leader) == number
+
+
+def test_the_same_weights_have_the_same_standing():
+    play(leader := Leader(), [Stager(Random(0))], [1] * 10)
+    assert len({each.standing.loss for each in leader.pointer.history}) == 1
+    assert len({each.score.loss for each in leader.pointer.history}) == 10
+
+
+def test_a_series_outlives_stagers_that_are_replaced_in_turn_or_miss_a_checkpoint():
+    leader, old, new = Leader(), Stager(Random(0)), Stager(Random(1))
+    for first, (stagers, factor) in enumerate([([old], 3), ([new, old], 2), ([old], 4), ([new], 1.9)], 1):
+        play(leader, stagers, [factor], first)
+    assert best(leader) == 4
+
+
+def test_checkpoints_with_no_samples_in_common_are_not_ranked_unless_the_user_says_how():
+    play(leader := Leader(), [Stager(Random(0))], [3, 1, 2])
+    play(leader, [Stager(Random(1))], [0.9, 0.8, 0.85], first=4)
+    with pytest.raises(
+        HeadraceError, match=r'version 40, with .* 16 samples .*version 100, .*best_by = "loss"'
+    ):
+        best(leader)
+    rows = describe_checkpoints(leader.pointer)
+    assert not any(row["best"] for row in rows)
+    assert EVERY * best(leader, "loss") == min(rows, key=lambda row: row["held_out_loss"])["version"]
+
+
+@pytest.mark.parametrize("stream", STREAMS)
+def test_a_real_trainings_best_is_nearly_always_found(stream):
+    compared, by_losses = np.mean([regrets(stream, how, seed) for how in TRAININGS for seed in range(4)], 0)
+    assert compared < min(1.05, by_losses)
+
+
+@pytest.mark.parametrize(("gap", "most"), [(1, 2), (8, 1.4), (100, 1.2)])
+def test_comparing_takes_a_bounded_share_of_the_time(gap, most):
+    stager, batches = Stager(Random(0)), 0
+    for number in range(400):
+        stager.take(STEPS[number // 4], 8 * (number % 4), 8 * (number % 4) + 8)
+        batches += len(stager.evaluate(EVERY * (number + 1), number // gap, 16, lambda *_: 1.0)[1])
+    assert 400 < batches <= most * 400
+
+
+def test_panels_take_their_room_from_the_reservoir():
+    stager = Stager(Random(0))
+    for number, step in enumerate(STEPS, 1):
+        stager.buffer.resize(60_000)
+        stager.take(step)
+        assert stager.buffer.reservoir.nbytes + stager.buffer._panels.own_bytes <= 60_000
+        stager.evaluate(EVERY * number, number, 16, lambda *_: 1.0)
+    assert 0 < stager.buffer._panels.own_bytes <= 20_000
+
+
+@pytest.mark.parametrize(
+    ("sample_mb", "held_out_mb", "least", "most"),
+    [(0.01, 0, 64, 64), (4, 0, 256, 256), (80, 0, 800, 1200), (80, 9, 9, 9)],
+)
+def test_large_held_out_samples_get_room_from_the_other_buffers(sample_mb, held_out_mb, least, most):
+    staging = StagingSettings(memory_mb=4000, held_out_mb=held_out_mb)
+    config = Config(staging=staging, training=TrainingSettings(held_out_share=0.1))
+    budget = divide_trainer_node(config, 1e12, Models(held_out_bytes=int(64 * sample_mb * MB)))
+    assert least * MB <= budget.held_out_bytes <= most * MB
+    assert SAMPLE_OVERHEAD * sum(budget[:3]) < 4000 * MB
+
+
+def test_too_many_ranges_are_joined_where_they_are_nearest_and_none_is_lost():
+    assert united([(0, 0), (2, 2), (10, 10), (13, 13), (50, 51)], 3) == ((0, 2), (10, 13), (50, 51))
+    portions = gathered(Portion(f"{n:03}", ((n, n),), ((n, n),)) for n in range(100))
+    assert len(portions) == 33 and portions[0] == (None, ((32, 99),), ((32, 99),))
