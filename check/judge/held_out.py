@@ -82,6 +82,7 @@ def _losses(ev: Evidence) -> None:
     for e in ev.events["score"]:
         if not e["repeat"]:
             scores[e["v"]][e["by"]].append(e)
+    known = {key[:4] for key in chain(ev.puts, ev.fates)}  # a rank may die before it has noted its last put
     for v, loss, samples, _, steps, missing in ev.final["scores"]:
         whole = [[own, []] for own in scores[v].values()]
         but_one = [[own, [], *(own[:at] + own[at + 1 :] for at in range(len(own)))] for own, _ in whole]
@@ -92,7 +93,7 @@ def _losses(ev: Evidence) -> None:
             "H4", true, f"version {v}'s held-out loss is {loss} on {samples} of steps {steps}, from {given}"
         )
         for kind, members, lost in missing:
-            puts = [key for key in ev.puts if kind in (None, key[3])]
+            puts = [key for key in known if kind in (None, key[3])]
             ends = {member for pair in members for member in pair}
             true = ends <= {key[0] // 2 if ev.mix["members"] else 0 for key in puts}
             true &= {step for pair in lost for step in pair} <= {key[2] for key in puts}

@@ -266,6 +266,16 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("H1", "is held out", train_on(lambda r, rank, inc, step: [1 - rank, inc + 1, step, "ghosted"])),
     ("H3", "has a held-out step", train_on(lambda r, rank, inc, step: [rank, inc, step - AFTER, "mesh"])),
     ("H4", "held-out loss", change(lambda r: final(r)["scores"][-1], 1, lambda loss: loss * 1.001)),
+    (
+        "H4",
+        "held-out loss",
+        change(lambda r: final(r)["scores"][-1], 4, lambda steps: [*steps, [9999, 9999]]),
+    ),
+    (
+        "H4",
+        "nobody put",
+        change(lambda r: final(r)["scores"][-1], 5, lambda _: [["rows", [], [[9999, 9999]]]]),
+    ),
     ("H5", "were held out", hold_out_too_few),
     ("H5", "only a part of the stretches", hold_out_too_few),
     ("H5", "were held out", change(lambda r: r.mix["settings"]["training"], "held_out_share", 0.9)),

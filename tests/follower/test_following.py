@@ -170,7 +170,10 @@ def test_scores_are_shown_and_choose_the_best_checkpoint_and_a_retrain_is_follow
 
     assert set(drawn) <= set(samples(ledger, "held_out"))
     assert {each.version: each.value for each in ledger.scores() if each.name == "skill"} == skills
-    biases = {each.version: each.bias for each in crowd.notes.read("evaluation")}
+    batches = {}
+    for each in crowd.notes.read("evaluation"):
+        batches.setdefault(each.version, []).extend([each.bias] * each.size)
+    biases = {version: np.mean(own) for version, own in batches.items()}
     filed = {each.version: each.value for each in ledger.scores() if each.name == "bias"}
     assert filed and all(np.isclose(biases[version], value) for version, value in filed.items())
     assert "skill" not in headrace.status(run.directory)["scores"]  # the retrain has undone those versions

@@ -32,7 +32,8 @@ if __name__ == "__main__":
 
     def evaluate(batch):
         scores = {"loss": loss_of(model, batch), "bias": (model(batch["x"]) - batch["y"]).mean()}
-        notes.write("evaluation", version=trainer.version, size=len(batch), bias=float(scores["bias"]))
+        if not batch.is_repeat:
+            notes.write("evaluation", version=trainer.version, size=len(batch), bias=float(scores["bias"]))
         return scores
 
     optimizer = torch.optim.Adam(model.parameters(), 1e-3)

@@ -78,7 +78,8 @@ def loss_of(batch):
 def evaluate(batch):
     loss, kinds = loss_of(batch), batch.kinds.values()
     wrong = [samples.kind for samples in kinds if not is_intact(samples)]
-    notes.write_evaluation(trainer.version, batch, loss, wrong, model.training)
+    if wrong or not batch.is_repeat:
+        notes.write_evaluation(trainer.version, batch, loss, wrong, model.training)
     return loss
 
 

@@ -189,7 +189,8 @@ def test_a_wrong_rate_is_named_in_every_view_with_a_checkpoint_from_before_it(tm
         os.kill(run.pid("trainer-0"), signal.SIGCONT)
     assert good <= seen["diverging"]["after_version"] <= 300
     assert (seen["verdict"]["level"], seen["verdict"]["code"]) == ("critical", "diverging")
-    assert f"the last good checkpoint is version {good}" in " ".join(said.split())
+    assert f"the last checkpoint from before is version {good}" in " ".join(said.split())
+    assert "-fold since version" in " ".join(said.split())
     assert f"`headrace retrain {run.directory} --from {good}`" in seen["verdict"]["sentence"]
     assert f"headrace_good_checkpoint_version {good}.0" in exposition(seen).decode()
 

@@ -234,6 +234,7 @@ class Stager(Receiver):
     def _tick(self) -> None:
         view, buffer = self.view, self._shuffler.buffer
         view.host.after(TICK_S, self._tick)
+        view.make_room_for_held_out(self._shuffler.eval_buffer.wanted_bytes)
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         self._shuffler.resize()
         self._warm(has_shrunk)

@@ -84,7 +84,7 @@ class EvalBuffer:
 
     def resize(self, nbytes: float) -> None:
         reservoir, self._panels.room_bytes = self.reservoir, nbytes
-        reservoir.capacity = nbytes - self._panels.own_bytes
+        reservoir.capacity = max(nbytes / 2, nbytes - self._panels.own_bytes)
         fitting = int(nbytes * LEAST_HELD / max(1, self.wanted_bytes))
         if (
             reservoir.samples
@@ -212,9 +212,8 @@ class EvalBuffer:
             first, rest = split(draws, sum(map(count_of, self._in_batches(session, draws, size, least))))
             draws = rest + first
         batches = self._in_batches(session, draws, size, least)
-        return batches, round(
-            sum(map(count_of, batches)) * min(wanted, places) / min(wanted, count_of(drawn))
-        )
+        scored = sum(map(count_of, batches))
+        return batches, round(scored * min(wanted, places) / min(wanted, count_of(drawn)))
 
     def _in_batches(
         self, session: TrainerSession, draws: list[Draw], size: int, least: int

@@ -312,7 +312,6 @@ class Shuffler:
 
     def resize(self) -> None:
         """Gives each buffer its share of the node's memory."""
-        self._view.make_room_for_held_out(self.eval_buffer.wanted_bytes)
         budget, staging, buffer = self._view.budget, self._view.config.staging, self.buffer
         seen, held_out = buffer.reservoir, self.eval_buffer.reservoir
 
