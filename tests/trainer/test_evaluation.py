@@ -41,7 +41,7 @@ def sit(model, evaluate, version=20):
 def test_it_runs_in_eval_mode_and_puts_each_layer_back(model):
     expected = float(copy.deepcopy(model).eval().requires_grad_(False)(X).mean())
     (score,) = sit(model, lambda x: model(x).mean())
-    assert (score.version, score.loss) == (20, pytest.approx(expected))
+    assert (score.version, score.results) == (20, [(pytest.approx(expected), ())])
     assert [module.training for module in model.modules()] == [True, True, True, False]
 
 

@@ -127,7 +127,7 @@ def lay_out(
         at = memory.locate(columns.data) if len(columns.data) else 0
         extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
         is_carried = draw.is_redone and draw.block.is_carried
-        # I13: nobody knows who else has served a saved sample, so it is never called fresh.
+        # Nobody knows who else has served a saved sample, so it is never called fresh (I13).
         fresh = (draw.fresh or draw.is_redone) and not is_carried
         chance = min(1.0, draw.chance * draw.replay_weight)  # or a weighted loss would correct twice
         parts.append(Part(draw.span, fresh, extents, chance, draw.is_redone, is_carried))
