@@ -16,7 +16,7 @@ sample that fitted in 64 MB, and named the whole run.
 5. **A set that is kept until the held-out samples have grown by a factor,** and then replaced. The version at the change is scored on both, which links them by a ratio.
 
 `python -m tests.stager.best_checkpoints` trains a model of 48 random features by SGD, with 12 checkpoints. In half of the runs noise spoils the weights from some checkpoint on.
-The truth is each checkpoint's loss on all 3,840 held-out samples of the run. The choice is made by the real buffers, standings and history, with batches of 32.
+The truth is each checkpoint's loss on all 3,840 held-out samples of the run. The choice is made by the real buffers, grades and history, with batches of 32.
 A cell has the share of 40 runs that chose the truly best, and one within 5% of it; then the mean and the worst ratio of the chosen one's true loss to the best's.
 
 | Stream, trainers | As it was | 1 batch, renewed at 1.25 | 8 batches, never renewed | 8, at 2 | **8, at 1.25** | 8, each time |

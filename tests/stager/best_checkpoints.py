@@ -1,7 +1,7 @@
 """How often "best" is the checkpoint with the lowest loss on all the held-out samples of its run.
 
 A small model is trained by SGD on a stream. Its losses are then played through real evaluation buffers, the
-standings and the history. `python -m tests.stager.best_checkpoints` prints the table in
+grades and the history. `python -m tests.stager.best_checkpoints` prints the table in
 journal/comparing-checkpoints.md.
 """
 
@@ -21,7 +21,7 @@ from headrace.core.settings.config import MB, Config, TrainingSettings
 from headrace.core.stored.checkpoints import choose
 from headrace.core.stored.records import Commit, CommitPointer, FileRef
 from headrace.protocol.log.checkpoint_history import CheckpointHistory
-from headrace.protocol.log.standings import Standings
+from headrace.protocol.log.grades import Grades
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.view import View
 from tests.stager.test_fair_evaluations import Session
@@ -88,7 +88,7 @@ class Stager:
 
 class Leader:
     def __init__(self):
-        self.history, self.standings = CheckpointHistory(CommitPointer(), 0, [], CONFIG.training), Standings()
+        self.history, self.grades = CheckpointHistory(CommitPointer(), 0, [], CONFIG.training), Grades()
 
     def commit(self, version):
         self.history.add(Commit(FileRef("checkpoint", version, version, MB), version, 0.0), 0)
@@ -96,8 +96,8 @@ class Leader:
     def enter(self, score):
         self.history.note_score(score)
         if score.comparison:
-            self.standings.enter(score.version, score.comparison)
-            self.history.note_standing(self.standings.of(score.version))
+            self.grades.enter(score.version, score.comparison)
+            self.history.note_grade(self.grades.of(score.version))
 
     @property
     def pointer(self):

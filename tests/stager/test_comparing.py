@@ -12,7 +12,7 @@ from headrace.core.settings.config import MB, Config, StagingSettings, TrainingS
 from headrace.core.settings.memory_budget import SAMPLE_OVERHEAD, Models, divide_trainer_node
 from headrace.core.stored.checkpoints import choose, describe_checkpoints
 from headrace.core.stored.eras import Portion, gathered, united
-from headrace.protocol.log.standings import Standings
+from headrace.protocol.log.grades import Grades
 from tests.stager.best_checkpoints import EVERY, STEPS, STREAMS, TRAININGS, Leader, Stager, regrets
 
 
@@ -24,7 +24,7 @@ def play(leader, stagers, factors, first=1, hardness=lambda step, row: (1 + step
             for step in STEPS[4 * number :][:4]:
                 stager.take(step)
             leader.enter(stager.evaluate(version, version, 16, lambda *at, by=factor: by * hardness(*at))[0])
-        leader.standings = msgpack.decode(msgpack.encode(leader.standings), type=Standings)
+        leader.grades = msgpack.decode(msgpack.encode(leader.grades), type=Grades)
 
 
 def best(leader, by=""):
@@ -47,9 +47,9 @@ def test_the_best_is_found_however_much_the_samples_differ(factors, number):
     assert best(leader) == number
 
 
-def test_the_same_weights_have_the_same_standing():
+def test_the_same_weights_have_the_same_grade():
     play(leader := Leader(), [Stager(Random(0))], [1] * 10)
-    assert len({each.standing.loss for each in leader.pointer.history}) == 1
+    assert len({each.grade.loss for each in leader.pointer.history}) == 1
     assert len({each.score.loss for each in leader.pointer.history}) == 10
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import has_blown_up
 from headrace.core.stored.eras import describe_steps
-from headrace.core.stored.records import CommitPointer, KeptCheckpoint, Standing
+from headrace.core.stored.records import CommitPointer, Grade, KeptCheckpoint
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
 LOSS = "loss"  # as `best_by`: the lowest held-out loss that was reported, whatever its samples
@@ -23,11 +23,11 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
-def _standing(kept: KeptCheckpoint) -> Standing | None:
+def _grade(kept: KeptCheckpoint) -> Grade | None:
     """Releases up to format 7 made no comparisons, so their checkpoints keep the order that they had."""
     if kept.score and kept.score.missing is None:
-        return Standing(kept.score.version, EARLIER_RELEASE, kept.score.loss)
-    return kept.standing
+        return Grade(kept.score.version, EARLIER_RELEASE, kept.score.loss)
+    return kept.grade
 
 
 def _merit(kept: KeptCheckpoint, best_by: str) -> tuple[int, float] | None:
@@ -37,8 +37,8 @@ def _merit(kept: KeptCheckpoint, best_by: str) -> tuple[int, float] | None:
         return 0, sign * kept.scores[name].value
     if name == LOSS and kept.score:
         return 0, sign * kept.score.loss
-    standing = _standing(kept)
-    return (standing.series, standing.loss) if standing and kept.score and not name else None
+    grade = _grade(kept)
+    return (grade.series, grade.loss) if grade and kept.score and not name else None
 
 
 def _by_series(history: Sequence[KeptCheckpoint], best_by: str | None) -> list[list[KeptCheckpoint]]:
@@ -122,7 +122,7 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
                 f"No checkpoint has the score {best_by.removeprefix('-')!r}, which training.best_by names: "
                 f"have `evaluate` or a follower give it, or name one of the versions {versions}."
             )
-        if any(each.score and not (each.standing or each.commit.untrained) for each in history):
+        if any(each.score and not (each.grade or each.commit.untrained) for each in history):
             raise HeadraceError(
                 f"No checkpoint has been compared with another yet: name one of the versions {versions}."
             )

@@ -104,7 +104,7 @@ class HeldOut(Record):
 
 
 class Comparison(Struct, frozen=True, array_like=True):
-    """One trainer's losses for two versions on the very same samples: see protocol/log/standings.py."""
+    """One trainer's losses for two versions on the very same samples: see protocol/log/grades.py."""
 
     since: Natural  # the earlier version. If there is none, it is the later one, and the losses are equal.
     then: float
@@ -112,7 +112,7 @@ class Comparison(Struct, frozen=True, array_like=True):
     samples: Weight
 
 
-class Standing(Struct, frozen=True, array_like=True):
+class Grade(Struct, frozen=True, array_like=True):
     """A version's held-out loss, restated so that it can be compared with the others of its series."""
 
     version: int
@@ -571,7 +571,7 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     held_for: Literal["", "score", "retrain"] = ""
     is_damaged: bool = False  # or missing, on every keeper
     blew_up_at: int | None = None  # the evaluation that `score` is of, if some trainer's loss was not finite
-    standing: Standing | None = None  # from the first comparison at or after its version
+    grade: Grade | None = None  # from the first comparison at or after its version
 
     @property
     def version(self) -> int:

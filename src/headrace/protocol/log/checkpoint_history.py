@@ -25,9 +25,9 @@ from headrace.core.stored.records import (
     CommitPointer,
     Decision,
     Evaluated,
+    Grade,
     KeptCheckpoint,
     MeanScore,
-    Standing,
 )
 from headrace.protocol.effects import Notice
 
@@ -71,7 +71,7 @@ class CheckpointHistory:
         self._told_of = MOST_KEPT  # the fewest checkpoints that the log has said there to be room for
         self._losses: OrderedDict[int, float] = OrderedDict()  # of the latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
-        self._standings: dict[int, Standing] = {}  # by version
+        self._grades: dict[int, Grade] = {}  # by version
         self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
         self._blown_up = deque[int](maxlen=MOST_SCORES)  # versions, for some trainer
         self._note_restore(*restore)
@@ -124,14 +124,14 @@ class CheckpointHistory:
         """What it undid vouches for no checkpoint. A retrain takes no score, or going back would cost one."""
         self._restore, undone = (version, checkpoint), range(checkpoint + 1, version)
         self._scores = {v: score for v, score in self._scores.items() if v not in undone}
-        self._standings = {v: each for v, each in self._standings.items() if v not in undone}
+        self._grades = {v: each for v, each in self._grades.items() if v not in undone}
         self._blown_up = deque((each for each in self._blown_up if each not in undone), MOST_SCORES)
         self._kept = [
             replace(
                 kept,
                 blew_up_at=None if (kept.blew_up_at or 0) in undone else kept.blew_up_at,
                 score=None if kept.score and kept.score.version in undone else kept.score,
-                standing=None if kept.standing and kept.standing.version in undone else kept.standing,
+                grade=None if kept.grade and kept.grade.version in undone else kept.grade,
                 scores={name: score for name, score in kept.scores.items() if score.version not in undone},
             )
             for kept in self._kept
@@ -151,12 +151,12 @@ class CheckpointHistory:
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
 
-    def note_standing(self, standing: Standing | None) -> None:
+    def note_grade(self, grade: Grade | None) -> None:
         """It is given again whenever another trainer's comparison has come."""
-        if standing and (standing.version in self._standings or not self._may_be_undone(standing.version)):
-            self._standings[standing.version] = standing
-            if len(self._standings) > MOST_SCORES:
-                del self._standings[min(self._standings)]
+        if grade and (grade.version in self._grades or not self._may_be_undone(grade.version)):
+            self._grades[grade.version] = grade
+            if len(self._grades) > MOST_SCORES:
+                del self._grades[min(self._grades)]
 
     def note_named_score(self, name: str, score: MeanScore, is_followers: bool = False) -> None:
         """A follower's score of one checkpoint says nothing of another, which it may have skipped."""
@@ -219,9 +219,9 @@ class CheckpointHistory:
         """An evaluation from before a checkpoint would vouch for one that had just begun to diverge."""
         kept = self._kept[place]
         # The stagers may hear of a save just too late for one evaluation.
-        end = self._end_of(place, kept.standing.version if kept.standing else None, evaluations=2)
-        if compared := [version for version in self._standings if kept.version <= version < end]:
-            kept = replace(kept, standing=self._standings[min(compared)])
+        end = self._end_of(place, kept.grade.version if kept.grade else None, evaluations=2)
+        if compared := [version for version in self._grades if kept.version <= version < end]:
+            kept = replace(kept, grade=self._grades[min(compared)])
         end = self._end_of(place, kept.score.version if kept.score else None)
         if (version := min((v for v in self._scores if kept.version <= v < end), default=None)) is None:
             return kept

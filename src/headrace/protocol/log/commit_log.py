@@ -144,8 +144,8 @@ class CommitLog:
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
         self.history = CheckpointHistory(self.pointer, used, scores, settings, self.log_state.restore, now)
         self.history.note_losses(self.log_state.losses)
-        for version in self.log_state.standings.versions:
-            self.history.note_standing(self.log_state.standings.of(version))
+        for version in self.log_state.grades.versions:
+            self.history.note_grade(self.log_state.grades.of(version))
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
@@ -299,7 +299,7 @@ class CommitLog:
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
             if score.comparison:
-                self.history.note_standing(self.log_state.standings.of(score.version))
+                self.history.note_grade(self.log_state.grades.of(score.version))
         for named in scores_in(entry):
             self.history.note_named_score(*named, is_followers=isinstance(entry, Scored))
         if isinstance(entry, Version):

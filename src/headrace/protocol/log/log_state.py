@@ -40,8 +40,8 @@ from headrace.core.stored.records import (
     scores_in,
 )
 from headrace.core.stored.undoing import Undone
+from headrace.protocol.log.grades import Grades
 from headrace.protocol.log.past import Chronicle
-from headrace.protocol.log.standings import Standings
 from headrace.protocol.log.starts import StartsOnRecord
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
@@ -203,7 +203,7 @@ class LogState(Struct):
     reports: list[int] = field(default_factory=list)  # the ids of the followers' latest
     called_off: tuple[int, ...] = ()  # as in RunWeights
     resumed_at: float | None = None  # the time of day of the last of the `resumes`
-    standings: Standings = field(default_factory=Standings)
+    grades: Grades = field(default_factory=Grades)
 
     @property
     def closed(self) -> bool:
@@ -479,7 +479,7 @@ class LogState(Struct):
 
     def _enter_score(self, score: Evaluated) -> None:
         if score.comparison:
-            self.standings.enter(score.version, score.comparison)
+            self.grades.enter(score.version, score.comparison)
         if score.version in self.undone or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)

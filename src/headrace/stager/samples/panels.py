@@ -2,7 +2,7 @@
 
 A stager has one for each of its trainers. A panel is what some evaluation drew, with the losses that versions
 have had on it. It must not stand only for the run's start, so once the held-out samples have grown enough, a
-new draw takes its place. That version is scored on both, which links the two (protocol/log/standings.py).
+new draw takes its place. That version is scored on both, which links the two (protocol/log/grades.py).
 The rarer checkpoints are, the larger that draw can be for the same share of the trainers' time.
 
 Panels take their room from the held-out reservoir, since they keep samples that it may let go.
