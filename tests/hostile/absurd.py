@@ -54,6 +54,8 @@ def _draw(shape, random, odds):
             return [draw(shape.item_type) for _ in range(random.randrange(3))]
         case inspect.TupleType():
             return [draw(item) for item in shape.item_types]
+        case inspect.NamedTupleType():
+            return shape.cls(*(draw(field.type) for field in shape.fields))
         case inspect.DictType():
             return {draw(shape.key_type): draw(shape.value_type) for _ in range(random.randrange(3))}
         case inspect.UnionType():

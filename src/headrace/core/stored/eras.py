@@ -54,7 +54,7 @@ class LeftOut(Struct, frozen=True, array_like=True, gc=False):
 
     use: Use
     era: Natural
-    samples: Natural  # of the era, for which those stand
+    samples: Annotated[int, Meta(ge=0, le=1 << 48)]  # of the era, for which those stand
     portions: tuple[Portion, ...]
 
 
