@@ -119,9 +119,11 @@ def _in_hindsight(ev: Evidence) -> None:
         if name.startswith("closed") and ev.claims[name].get("closed"):
             for key, fate in fates.items():
                 later = ev.fates.get(key, UNKNOWN)
+                # A retrain undid its use, the close saved it, and a gradient in the final model then had it.
+                is_redone = (fate.reason, later.state) == ("rolled_back", "used") and key in ev.from_saves
                 ev.check(
                     "F8",
-                    fate.state == "open" or later[:2] == fate[:2],
+                    fate.state == "open" or later[:2] == fate[:2] or is_redone,
                     "{} was {} at the close, and {} after a resume",
                     key,
                     fate,
