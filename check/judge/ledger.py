@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from check.judge.evidence import UNKNOWN, Evidence, fresh_of
+from check.judge.evidence import UNKNOWN, Evidence
 from check.records import Event
 
 LOSSES = ("lost", "link_lost")
@@ -42,7 +42,7 @@ def _reading(ev: Evidence, name: str, claim: Event) -> None:
                 f"{name}: {keeper} exited with 0 at commit {claim['committed']}, and alone gives {finds}",
             )
     if name.startswith("crashed") and claim["export"].get("v") == claim["committed"]:
-        saved = {key for c, _ in claim["export"]["tally"] for key in fresh_of(ev.gradients[c])}
+        saved = set(ev.used_in(dict(claim["export"]["tally"])))
         said = {key for key, fate in fates.items() if fate.state == "used"}
         ev.check(
             "F9",
@@ -119,9 +119,11 @@ def _in_hindsight(ev: Evidence) -> None:
         if name.startswith("closed") and ev.claims[name].get("closed"):
             for key, fate in fates.items():
                 later = ev.fates.get(key, UNKNOWN)
+                # A retrain undid its use, the close saved it, and a gradient in the final model then had it.
+                is_redone = (fate.reason, later.state) == ("rolled_back", "used") and key in ev.from_saves
                 ev.check(
                     "F8",
-                    fate.state == "open" or later[:2] == fate[:2],
+                    fate.state == "open" or later[:2] == fate[:2] or is_redone,
                     "{} was {} at the close, and {} after a resume",
                     key,
                     fate,

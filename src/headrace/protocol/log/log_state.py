@@ -40,6 +40,7 @@ from headrace.core.stored.records import (
     scores_in,
 )
 from headrace.core.stored.undoing import Undone
+from headrace.protocol.log.grades import Grades
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
 
@@ -205,6 +206,7 @@ class LogState(Struct):
     training_on_updates: int = 0  # since `training_on_from`, undone ones too
     training_on_s: float = 0.0  # in which those were made
     left_with: int = -1  # the latest version with which a trainer chose to leave, while training on was owed
+    grades: Grades = field(default_factory=Grades)
 
     @property
     def closed(self) -> bool:
@@ -485,6 +487,8 @@ class LogState(Struct):
             keep_latest(self.named_scores, [(name, known.pooled(score) if known and is_same else score)])
 
     def _enter_score(self, score: Evaluated) -> None:
+        if score.comparison:
+            self.grades.enter(score.version, score.comparison)
         if score.version in self.undone or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)

@@ -323,8 +323,8 @@ class Shuffler:
             room(unseen_bytes, staging.unseen_mb, buffer.unseen_bytes, buffer.blocks),
             room(budget.reservoir_bytes, staging.reservoir_mb, seen.nbytes, seen.nblocks),
         )
-        held_out.capacity = room(
-            budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks
+        self.eval_buffer.resize(
+            room(budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks)
         )
         self._view.memory.limit(self._view.shared_bytes - self.gate.arriving_bytes)  # see TRUSTED_BYTES
 
