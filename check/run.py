@@ -14,7 +14,7 @@ from pathlib import Path
 
 from check.clients import native
 from check.cluster.cluster import Cluster, Stuck
-from check.cluster.gauges import end_holders_of_closed_ranks, left_behind
+from check.cluster.gauges import left_behind
 from check.cluster.site import PRIVATE, refusal
 from check.records import Mix, now, until
 
@@ -41,7 +41,6 @@ def _inside(story: Callable[[Cluster], None], root: Path) -> None:
     except Stuck:
         c.record("stuck")
     c.stop()
-    end_holders_of_closed_ranks()
     c.expect("Q2", until(lambda: not left_behind(), 2, 0.1), f"left behind: {left_behind()}")
     for run in (*c.attached, c):
         _read_remains(run)

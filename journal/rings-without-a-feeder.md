@@ -1,6 +1,6 @@
 # A ring that no feeder reads, and a large first step
 
-Bug 2023 and a part of 3020 are still open. This is what was weighed, and measured.
+Bug 2023 is still open. The holder has since been [replaced by a count](no-holder-no-witness.md). This is what was weighed, and measured.
 
 ## A rank that ends while no feeder has its ring
 

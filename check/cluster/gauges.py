@@ -58,18 +58,6 @@ def saved_files(root: Path) -> set[Path]:
     return set(root.glob("*/carry-over/*"))
 
 
-def end_holders_of_closed_ranks() -> None:
-    """Those of our namespace, for whom no feeder will come now. A killed rank's would be left behind."""
-    for process in psutil.process_iter():
-        with contextlib.suppress(psutil.Error, OSError):
-            files = f"/proc/{process.pid}/fd/"
-            for number in os.listdir(files) if process.name() == "sleep" else ():
-                if "headrace-ring" in os.readlink(files + number):
-                    with open(files + number, "rb") as ring:
-                        if any(ring.read(64)[56:]):  # word 7 of docs/ring.md
-                            process.kill()
-
-
 def left_behind() -> list[str]:
     """Every other process of our namespace, and all shared memory."""
     left = os.listdir("/dev/shm")

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from check.judge.evidence import UNKNOWN, Evidence, fresh_of
+from check.judge.evidence import NEVER, UNKNOWN, Evidence, fresh_of
 from check.records import Event
 
 LOSSES = ("lost", "link_lost")
@@ -166,9 +166,11 @@ def _totals(ev: Evidence) -> None:
         )
     unrecorded = sum(row[4] for row in ev.final["unrecorded"])
     states = Counter(fate.state for fate in ev.fates.values())
-    drops = Counter(fate.reason for fate in ev.fates.values() if fate.state == "dropped") + Counter(
-        ring_full=unrecorded
-    )
+    drops = Counter(fate.reason for fate in ev.fates.values() if fate.state == "dropped")
+    for rank, *_, samples, reason in ev.final["unrecorded"]:
+        drops[reason] += samples
+        is_true = reason == "ring_full" or (reason == "no_feeder" and _lacked_a_feeder(ev, rank))
+        ev.check("D4", is_true, f"{samples} samples of rank {rank} are counted as {reason}, with no cause")
     ours = {
         "offered": len(ev.fates) + unrecorded,
         "used": states["used"],
@@ -179,6 +181,17 @@ def _totals(ev: Evidence) -> None:
         same = all(said[key] == count for key, count in ours.items()) and +Counter(said["dropped"]) == drops
         ev.check("L3", same, f"the totals are {said}, and the fates come to {ours} and {drops}")
     ev.checked["L5"] += ev.mix["compaction"]
+
+
+def _lacked_a_feeder(ev: Evidence, rank: int) -> bool:
+    """Whether a start of it ended while its node's feeder was down, or one was struck there later."""
+    lives = {life for life, its in ev.rank_of.items() if its == rank}
+    nodes = {ev.node_of[life] for life in lives}
+    ended_at = max((e["t"] for e in ev.events["exit"] if e["life"] in lives), default=NEVER)
+    exits = (
+        e for e in ev.events["exit"] if e["life"].startswith("feeder") and ev.node_of[e["life"]] in nodes
+    )
+    return not ev.mix["calm"] and any(e["code"] or e["t"] < ended_at for e in exits)
 
 
 def _endings(ev: Evidence) -> None:

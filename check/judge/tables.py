@@ -68,8 +68,8 @@ def _compared(claim: Event) -> dict[str, tuple[list[Row], list[Row]]]:
             list(map(tuple, claim["open"])),
         ),
         "unrecorded drops": (
-            rows("unrecorded", "rank", "incarnation", "first_step", "last_step", "samples"),
-            [tuple(row[:5]) for row in claim["unrecorded"]],
+            rows("unrecorded", "rank", "incarnation", "first_step", "last_step", "samples", "reason"),
+            [tuple(row) for row in claim["unrecorded"]],
         ),
     }
 

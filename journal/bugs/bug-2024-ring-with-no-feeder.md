@@ -23,3 +23,5 @@
 **Bug 8039 is this fix's price.** The ring of a killed rank is either kept, or lost with its samples (3020). The launcher's guard ends holders even if the launcher is killed, so one lasts only while a live launcher has no feeder on the node.
 
 **A lead that was measured.** `held_bytes` bounds its listing, but not its look at each holder. That took 60 µs for each of 256, and counts towards the step's deadline. So it would take some 8,000 ranks that ended on one node within two minutes, with no feeder, to pass 500 ms.
+
+**Ended.** The holder is gone. A rank with no feeder now counts its puts in a note, under reasons of their own: see [no holder and no witness](../no-holder-no-witness.md).

@@ -13,3 +13,5 @@
 **Cost.** Each rank reads one more small file as it opens, on a thread. A new start's samples now push out an earlier one's when the node is full. A rank that is killed leaves no note, so its ring is not counted while its feeder stays paused.
 
 **Test.** The last three of `tests/producer/test_members.py`, and `test_so_do_the_starts_of_a_rank_however_small_each_ring_is`. The first replaces a test that demanded N12's drops: it has the same proportions, under `memory_mb`.
+
+**Ended.** A ring that no feeder has taken now has its size in a note from its first put, so a kill does not hide it: see [no holder and no witness](../no-holder-no-witness.md).

@@ -91,7 +91,7 @@ def test_the_tables_of_a_crashed_run_say_what_the_ledger_does(tmp_path):
     ranges = [(ANY_RANK, 0, 0), (0, 0, 0), (0, 7, 5), (1, 0, 0), (1, 9, 6)]
     assert found["open_ranges"] == ledger.open_ranges() == ranges
     assert found["skipped_steps"] == ledger.skipped_steps() and len(found["skipped_steps"]) == 2
-    assert found["unrecorded"] == [(1, 9, 2, 3, 40)]
+    assert found["unrecorded"] == [(1, 9, 2, 3, 40, "ring_full")]
     assert [(row[0], *row[2:4], *row[6:]) for row in found["versions"]] == [
         (0, 0, True, None, None, None),
         (1, None, True, 0.5, 4, ""),

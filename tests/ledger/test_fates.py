@@ -132,7 +132,7 @@ def test_a_closed_incarnation_has_no_open_range_and_its_unrecorded_steps_count()
 
 def test_the_audit_tells_of_unrecorded_steps(capsys):
     ledger = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30), RankClosed(0, 7, "finished")).read()
-    assert ledger.unrecorded() == [(0, 7, 6, 8, 30)]
+    assert ledger.unrecorded() == [(0, 7, 6, 8, 30, "ring_full")]
     report.tell_fate(ledger, "0:8:0", None, Console())
     assert "dropped, reason ring_full" in capsys.readouterr().out
     report.audit(ledger, Console())

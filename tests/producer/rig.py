@@ -23,7 +23,6 @@ from headrace.core.transfer.relay import Children
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
 from headrace.ring.endings import forget_spares
-from headrace.ring.holder import end_holder, find_held_rings
 from headrace.transport.host import RealHost
 from tests.clients.native import NativeProducer
 
@@ -117,6 +116,7 @@ class World:
         self.stagers = [stager for group in self.groups for stager in group]
         self.publish(self.groups)
         self.feeders, self.processes, self.closed = {}, [], set()
+        self.prefix = []  # of each command that it spawns
 
     def publish(self, groups):
         layout = Layout(1, tuple(tuple(stager.member for stager in group) for group in groups))
@@ -130,7 +130,9 @@ class World:
         return service.feeder
 
     def spawn(self, code=FEEDER):
-        self.processes.append(subprocess.Popen([sys.executable, "-c", code, str(self.directory)]))
+        self.processes.append(
+            subprocess.Popen([*self.prefix, sys.executable, "-c", code, str(self.directory)])
+        )
         return self.processes[-1]
 
     def spawn_rank(self, code):
@@ -197,11 +199,6 @@ class World:
             host.close()
         self.host.close()
         forget_spares(self.run, "node")
-        self.end_holders()
-
-    def end_holders(self):
-        for *_, sign in find_held_rings(self.run, "node"):
-            end_holder(self.run, sign)
 
 
 def _rings():

@@ -10,7 +10,7 @@ import pytest
 
 from headrace.core.errors import HeadraceError
 from headrace.core.stored.records import Ended, Offered, RankClosed
-from headrace.ring.endings import endings_of_node, forget_endings, leave_ending, spares_of_node
+from headrace.ring.endings import endings_of_node, forget_endings, leave_ending, note_opening, spares_of_node
 from tests.producer.rig import FEEDER, each_client
 
 
@@ -45,10 +45,14 @@ def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_fil
 
 
 @each_client
-def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
+@pytest.mark.parametrize("opening", [None, 2])
+def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world, opening):
+    """However recent it is by any clock."""
+    if opening:
+        note_opening(world.directory, opening)
     world.producer().close()
     assert notes(world)
-    world.keeper.assignment.resumes = 1
+    world.keeper.assignment.resumes = 2
     world.feeder()
     with world.producer(rank=1) as out:
         out.put(0, x=np.ones(3))
@@ -58,8 +62,9 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
 
 @each_client
 def test_an_ending_since_the_resume_is_reported_though_no_feeder_saw_the_rank(world):
+    note_opening(world.directory, 2)
     world.producer().close()
-    world.keeper.assignment.resumes, world.keeper.assignment.open_s = 1, 3600.0
+    world.keeper.assignment.resumes = 1
     world.feeder()
     world.until(lambda: world.keeper.of(Ended))
 
@@ -74,8 +79,7 @@ def test_a_start_whose_number_is_none_is_refused(world, monkeypatch, text):
 
 @each_client
 def test_a_start_that_no_feeder_ever_read_is_counted(world):
-    with world.producer() as out:
-        out.put(0, x=np.ones(3))
+    world.spawn_rank("import sys\nwith Producer(sys.argv[1], node='node') as out: out.put(0, x=[1])").wait()
     world.feeder()
     world.until(lambda: world.keeper.of(Ended))
     assert world.keeper.counts["unread_starts"] == 1

@@ -54,8 +54,8 @@ def test_no_call_waits_for_its_note_but_the_exit_does(make_world, monkeypatch, f
 # No thread ends, so whichever could take the signal is still there when it comes.
 SHIELDED_RANK = """
 import os, signal, sys, time
-from headrace.producer import producer, witness
-witness.NAP_S, producer.leave_note = 1000, lambda *_: time.sleep(1000)
+from headrace.producer import producer
+producer.leave_note = lambda *_: time.sleep(1000)
 out = Producer(sys.argv[1], node="node")
 assert not signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
 os.kill(os.getpid(), signal.SIGTERM)

@@ -1,14 +1,18 @@
 """A node's rings together stay within its memory setting, with no help from a feeder (bugs 805 and 820)."""
 
 import mmap
+import re
+import signal
 import socket
+import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from headrace.ring.endings import forget_bytes, leave_bytes
-from headrace.ring.handover import list_signs, socket_address
+from headrace.ring.handover import socket_address
 from headrace.ring.layout import RUN_ID, AttachedMarks, Geometry
+from headrace.ring.unread import folder_of_node, write_note
 from headrace.transport.machine import RANKS_VARIABLES
 from tests.producer.rig import _rings, each_client
 
@@ -65,7 +69,7 @@ def test_the_marks_of_attached_runs_come_out_of_the_memory_setting_but_not_of_th
 ):
     def kept_mb(attached):
         others = _rings()
-        with world.producer(attached, f"node{attached or ''}") as out:  # a holder keeps the first one's ring
+        with world.producer(attached) as out:
             [path] = [path for inode, path in _rings().items() if inode not in others]
             with path.open("r+b") as file:
                 memory = mmap.mmap(file.fileno(), Geometry().data_at)
@@ -77,15 +81,54 @@ def test_the_marks_of_attached_runs_come_out_of_the_memory_setting_but_not_of_th
     assert kept_mb(0) - kept_mb(3) == less_mb
 
 
-def test_a_forged_sign_takes_nothing_from_a_rank(make_world):
+def test_a_forged_gauge_takes_nothing_from_a_rank(make_world):
+    """A stranger can read a gauge's name, and bind it once it is free, or add a row to the list with it."""
     world = make_world(SETTING)
-    out = world.producer()
-    ((sign,), _), address = list_signs(world.run, "node", 60), socket_address(world.run, "node")
-    pid, ring_fd, _, proof = sign.split("-")
+    address, gone = socket_address(world.run, "node"), world.producer(1)
+    fill(gone, range(10))
+    row = re.search(rf"(\d+) @{address[1:]}(\+\S+)", Path("/proc/net/unix").read_text(errors="replace"))
+    gone.close()
     with socket.socket(socket.AF_UNIX) as one, socket.socket(socket.AF_UNIX) as other:
-        one.bind(f"{address}-{pid}-{ring_fd}-0-{proof}")
-        other.bind(f"{address}-1-0-0-{proof}")
-        assert fill(out) > 60
+        one.bind(address + row[2])
+        other.bind(f"\0\n0: 0 0 0 0 0 {row[1]} @{address[1:]}{row[2]}"[:108])
+        assert fill(world.producer()) > 60
+
+
+FILLING_RANK = """
+import os, signal, sys, numpy as np
+out = Producer(sys.argv[1], node="node")
+with open(sys.argv[1] + "/kept", "a") as file:
+    print(sum(out.put(step, x=np.ones((4, 1 << 20), "u1")).kept for step in range(10)), file=file)
+"""
+
+
+def kept_mb(world):
+    path = world.directory / "kept"
+    return list(map(int, path.read_text().split())) if path.exists() else []
+
+
+def test_ranks_in_containers_of_their_own_count_each_other(make_world):
+    container = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    if subprocess.run([*container, "true"], capture_output=True).returncode:
+        pytest.skip("It needs the right to make namespaces.")
+    world = make_world(SETTING)
+    world.prefix = container
+    for ranks in range(1, 4):
+        world.spawn_rank(FILLING_RANK + "signal.pause()")
+        world.until(lambda ranks=ranks: len(kept_mb(world)) == ranks)
+    assert kept_mb(world)[0] == 40 and 56 < sum(kept_mb(world)) <= 64
+
+
+def test_killed_ranks_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make_world):
+    world = make_world(SETTING)
+    world.feeder()  # which runs only when the world does
+    for _ in range(3):
+        assert world.spawn_rank(FILLING_RANK + "os.kill(os.getpid(), 9)").wait() == -signal.SIGKILL
+    assert kept_mb(world)[0] == 40 and 56 < sum(kept_mb(world)) <= 64
+    world.until(
+        lambda: world.keeper.counts["offered"] == 120 and not any(folder_of_node(world.run, "node").iterdir())
+    )
+    assert not world.keeper.counts["dropped/no_feeder"]
 
 
 def test_members_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make_world):
@@ -116,7 +159,7 @@ def test_a_member_reads_the_run_directory_only_as_it_opens(make_world):
     """That may be on a file system that hangs."""
     world = make_world(SETTING + "ranks_per_member = 1\n")
     world.feeder()
-    leave_bytes(world.run, "node", 40 * MB)
+    write_note(note := folder_of_node(world.run, "node") / "0-1", b"%d 1  .\n" % (40 * MB))
     out = world.producer(member=1)
-    forget_bytes(world.run, "node")
+    note.unlink()
     assert 16 < fill(out) <= 24

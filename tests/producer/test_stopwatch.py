@@ -1,6 +1,7 @@
-"""Freezes and waits for a core are excused, and nothing else is."""
+"""The audit excuses only waits for a core. The deadline also excuses a freeze in code that only computes."""
 
 import fcntl
+import io
 import math
 import mmap
 import os
@@ -16,8 +17,10 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from rich.console import Console
 
 from headrace import Ledger
+from headrace.cli import report
 from headrace.core.stored.records import Offered, RankClosed, RankOpened, Stalled
 from headrace.producer.budget import GRACE_S, Stopwatch
 from headrace.ring import layout as ring
@@ -128,7 +131,9 @@ class Kernel:
     def __init__(self):
         self.now = self.waited_s = self.worked_s = 0.0
         self.faults, self.in_next_reading = 0, {}
-        self.watch = Stopwatch(lambda: self.now, self._waits_s, lambda: (self.worked_s, self.faults))
+        self.watch = Stopwatch(
+            lambda: self.now, self._waits_s, lambda: (self.worked_s, self.worked_s, self.faults)
+        )
 
     def spend(self, waiting=0.0, working=0.0, standing=0.0, faults=0):
         self.now += waiting + working + standing
@@ -153,7 +158,9 @@ class Kernel:
     ],
     ids=["frozen", "a bit of each", "computing", "reading a mapped file", "asleep", "asleep, then waiting"],
 )
-def test_a_freeze_is_excused_and_a_sleep_is_not(how, may_sleep, excused_s):
+def test_the_deadline_excuses_a_freeze_and_the_audit_gets_only_what_the_kernel_counts(
+    how, may_sleep, excused_s
+):
     kernel = Kernel()
     kernel.watch.start()
     kernel.watch.may_sleep(may_sleep)
@@ -161,6 +168,8 @@ def test_a_freeze_is_excused_and_a_sleep_is_not(how, may_sleep, excused_s):
     kernel.watch.may_sleep(False)
     assert kernel.watch.own_now() == pytest.approx(1 - excused_s)
     assert kernel.watch.lap() == pytest.approx((1, excused_s))
+    off_core = how.get("waiting", 0), how.get("standing", 0)
+    assert (kernel.watch.waited_s, kernel.watch.idle_s) == pytest.approx(off_core)
 
 
 @pytest.mark.parametrize("how", ["waiting", "standing"])
@@ -173,14 +182,18 @@ def test_a_wait_or_freeze_before_the_first_reading_is_excused_once(how):
 
 
 def finished(world):
-    """The complaints of the audit, and the longest raw block."""
+    """The audit's complaints of blocks, its doubts, and the longest raw block."""
     world.until(lambda: world.keeper.of(RankClosed))
     world.until(lambda: not any(service.feeder._sources for service, _ in world.feeders.values()))
     world.run_for(0.2)
     book = Book()
     book.write(FEEDER, *world.keeper.of(Offered | Stalled))
     ledger = book.read()
-    return [said for said in map(str, ledger.audit()) if "blocked" in said], ledger.max_block_ms()
+    return (
+        [said for said in map(str, ledger.audit()) if "blocked" in said],
+        ledger.unproven(),
+        ledger.max_block_ms(),
+    )
 
 
 def keep_frozen(world, rank):
@@ -229,13 +242,13 @@ assert not receipt.dropped, receipt
 
 @each_client
 @pytest.mark.parametrize("program", [FROZEN_RANK, FROZEN_AS_IT_COUNTS], ids=["copying", "counting"])
-def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world, program):
+def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_neither_passes_nor_fails_the_audit(world, program):
     world.feeder()
     rank = world.spawn_rank(program)
     keep_frozen(world, rank)
     world.until(lambda: rank.poll() is not None)
-    complaints, raw_ms = finished(world)
-    assert (rank.returncode, complaints) == (0, []) and raw_ms > 700
+    complaints, doubts, raw_ms = finished(world)
+    assert (rank.returncode, complaints, len(doubts)) == (0, [], 1) and raw_ms > 700
 
 
 # The kernel stops it at an event on a descriptor, so always inside the call, and inside C too.
@@ -261,7 +274,7 @@ if WHERE == "offering":  # to a feeder that never accepts
     stop_at_news_of(feeder)
 out.put(0, x=np.ones(4))
 if WHERE == "closing":  # as it breaks its sign's pipe
-    while not (signs := list_signs(run, "node", 60)[0]):
+    while not (signs := list_signs(run, "node")):
         pass
     stop_at_news_of(os.open(f"/proc/self/fd/{signs.pop().split('-')[2]}", os.O_RDONLY))
 out.close()
@@ -270,12 +283,12 @@ out.close()
 
 @each_client
 @pytest.mark.parametrize("where", ["opening", "offering", "closing"])
-def test_a_freeze_is_excused_where_the_call_could_have_slept_too(make_world, where):
+def test_a_freeze_is_noted_but_not_as_work_wherever_it_falls(make_world, where):
     world = make_world("[simulation]\ndeadline_ms = 30")  # for which a close looks for its feeder
     rank = world.spawn_rank(f"WHERE = {where!r}" + STOPPING)
     keep_frozen(world, rank)
     world.until(lambda: rank.poll() is not None)
-    assert (rank.returncode, read_overruns(world.directory)) == (0, [])
+    assert (rank.returncode, [row.is_worked for row in read_overruns(world.directory)]) == (0, [False])
 
 
 @each_client
@@ -315,7 +328,7 @@ class Lazy:
 
 
 @pytest.mark.parametrize("where", ["argument", "list", "offer", "close"])
-def test_a_call_that_sleeps_fails_the_audit(world, monkeypatch, where):
+def test_a_call_that_sleeps_does_not_pass_the_audit(world, monkeypatch, where):
     world.feeder()
     out = world.producer()
     world.until(lambda: world.keeper.of(RankOpened))
@@ -328,11 +341,45 @@ def test_a_call_that_sleeps_fails_the_audit(world, monkeypatch, where):
         out._doorbell._sign = SimpleNamespace(close=lambda: time.sleep(0.6) or sign.close())
     out.put(0, x={"argument": Lazy(), "list": [Lazy()]}.get(where, np.ones(4)))
     out.close()
-    assert finished(world)[0]
+    complaints, doubts, _ = finished(world)
+    assert not complaints and len(doubts) == 1 and "a freeze or a block" in doubts[0]
+
+
+# The handler computes inside the put of step 1, in C too. Step 2 then sleeps there for longer.
+COMPUTING_RANK = """
+import ctypes, mmap, signal, sys, time, numpy as np
+x, out = np.ones((48, 1 << 12), "f4"), Producer(sys.argv[1], node="node")
+libc, page = ctypes.CDLL(None), ctypes.c_void_p(x[8].ctypes.data & -mmap.PAGESIZE)
+
+@ctypes.CFUNCTYPE(None, ctypes.c_int)
+def hold_up(_):
+    libc.mprotect(page, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE)
+    end = time.thread_time() + 0.6
+    while step == 1 and time.thread_time() < end:
+        pass
+    time.sleep(step - 1)
+
+libc.signal(signal.SIGSEGV, hold_up)
+for step in 1, 2:
+    libc.mprotect(page, mmap.PAGESIZE, 0)
+    out.put(step, x=x)
+out.close()
+"""
 
 
 @each_client
-def test_a_block_that_no_feeder_hears_of_fails_the_audit(make_world, monkeypatch):
+def test_a_step_that_computes_too_long_fails_the_audit_though_a_longer_one_is_only_in_doubt(world):
+    world.feeder()
+    rank = world.spawn_rank(COMPUTING_RANK)
+    world.until(lambda: rank.poll() is not None)
+    (complaint,), (doubt,), _ = finished(world)
+    assert "rank 0, step 1" in complaint and "of step 2" in doubt
+    assert [(row.step, row.is_worked) for row in read_overruns(world.directory)] == [(2, False), (1, True)]
+
+
+@each_client
+@pytest.mark.parametrize("is_worked", [True, False])
+def test_a_block_that_no_feeder_hears_of_does_not_pass_the_audit(make_world, monkeypatch, is_worked):
     world = make_world()
     with world.producer() as out:
         out.put(0, x=np.ones(4))
@@ -342,11 +389,17 @@ def test_a_block_that_no_feeder_hears_of_fails_the_audit(make_world, monkeypatch
         patch.setattr(world, "directory", Path(world.directory.name))
         out, path = world.producer_and_ring()
     with path.open("r+b") as file, mmap.mmap(file.fileno(), ring.PAGE_BYTES) as header:
-        for word, value in ((ring.UNEXCUSED_US, 900_000), (ring.UNEXCUSED_STEP, 7)):
+        words = (ring.WORKED_US, ring.WORKED_STEP) if is_worked else (ring.UNEXCUSED_US, ring.UNEXCUSED_STEP)
+        for word, value in zip(words, (900_000, 7), strict=True):
             struct.pack_into("<q", header, 8 * word, value)
     out.close()
     Book().store(world.run.keeper_directory(0))
     world.host.close()
     ledger = Ledger.open(world.directory)
-    assert "P1: The simulation was blocked for 900 ms at rank 0, step 7" in str(ledger.audit()[0])
+    console = Console(record=True, width=200, file=io.StringIO())
+    assert report.audit(ledger, console) is not is_worked
+    said = console.export_text()
+    assert ("P1: The simulation was blocked for 900 ms at rank 0, step 7" in said) is is_worked
+    assert ("P1 is not shown: Rank 0 spent 900 ms of step 7" in said) is not is_worked
+    assert "passed" not in said
     assert ledger.max_block_ms(raw=False) == 900

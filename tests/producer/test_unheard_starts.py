@@ -80,6 +80,9 @@ def test_what_was_put_in_a_ring_of_another_version_is_counted(world):
     world.until(lambda: world.keeper.of(Unrecorded))
     counted = {(r.incarnation, r.first_step, r.last_step, r.samples) for r in world.keeper.of(Unrecorded)}
     assert counted == {(first, 8, 9, 6), (last, 0, 4999, 15000)} and world.keeper.counts["offered"] == 15006
+    assert (
+        world.keeper.counts["dropped/other_release"] == 15006 and not world.keeper.counts["dropped/ring_full"]
+    )
 
 
 def test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt(world):

@@ -129,7 +129,7 @@ def test_the_verdict_and_the_audit_agree_on_a_long_block(tmp_path, cause):
         headrace.stop(tmp_path, patience_s=0)
         run.wait(PATIENCE_S)
     ledger, closed = headrace.Ledger.open(tmp_path), headrace.overview(tmp_path)
-    assert bool(ledger.audit()) is (cause == "asleep")
-    assert (live["verdict"]["code"] == "blocked") is (cause == "asleep")
+    assert not ledger.audit() and ledger.unproven()
+    assert live["verdict"]["code"] == "blocked" and "or frozen" in live["verdict"]["sentence"]
     assert closed["blocks"]["unexcused_ms"] == pytest.approx(ledger.max_block_ms(raw=False), abs=0.01)
     assert closed["max_block_ms"] > 700

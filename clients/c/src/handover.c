@@ -3,7 +3,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/sockios.h>
-#include <poll.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,10 +17,6 @@
 #include <unistd.h>
 
 #include "status.h"
-#include "stopwatch.h"
-
-#define RUNNING "-" /* before the text of a rank's sign, */
-#define HELD "="    /* and of a holder's */
 
 static void close_descriptor(int *descriptor) {
     if (*descriptor >= 0) close(*descriptor);
@@ -57,7 +52,7 @@ static bool map_new_file(Handover *handover, int64_t bytes) {
 headrace_status hr_create_ring(Handover *handover, const Settings *settings, int64_t least_bytes,
                                int64_t most_bytes) {
     struct stat facts;
-    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .pipe = -1, .holder = {-1, -1},
+    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .pipe = -1, .gauge = -1, .shown_mib = -1,
                            .address_key = settings->address_key};
     while (most_bytes >= least_bytes && !map_new_file(handover, most_bytes)) most_bytes /= 2;
     if (handover->file < 0 || fstat(handover->file, &facts))
@@ -91,15 +86,16 @@ static void take_down_sign(Handover *handover) {
     close_descriptor(&handover->pipe);
 }
 
-static bool name_sign(const Handover *handover, int sign, const char *whose, int pid, int pipe) {
-    Key proof;
-    char suffix[80]; /* at most 63 letters, which fit in an address, since a pid has at most 7 digits */
-    int length = sprintf(suffix, "%s%d-%d-%d-", whose, pid, handover->file, pipe);
-    if (hr_sign(&proof, &handover->token, KEY_BYTES, suffix + 1, (size_t)length - 2)) return false;
-    write_half_in_hex(suffix + length, &proof);
+/* Binds it to the feeder's address followed by `suffix`, which fits with up to 63 letters. */
+static bool name_socket(const Handover *handover, int socket, const char *suffix) {
     struct sockaddr_un address;
-    socklen_t address_length = make_address(&handover->address_key, suffix, &address);
-    return !bind(sign, (struct sockaddr *)&address, address_length);
+    socklen_t length = make_address(&handover->address_key, suffix, &address);
+    return !bind(socket, (struct sockaddr *)&address, length);
+}
+
+static bool write_proof(char *to, const Key *key, const char *text) {
+    Key proof;
+    return !hr_sign(&proof, key, KEY_BYTES, text, strlen(text)) && write_half_in_hex(to, &proof);
 }
 
 static bool put_up_sign(Handover *handover) {
@@ -108,15 +104,44 @@ static bool put_up_sign(Handover *handover) {
     close(ends[0]);
     handover->pipe = ends[1];
     handover->sign = new_socket();
-    return name_sign(handover, handover->sign, RUNNING, getpid(), handover->pipe);
+    char place[40], suffix[80];
+    sprintf(place, "%d-%d-%d", getpid(), handover->file, handover->pipe);
+    if (!write_proof(suffix + sprintf(suffix, "-%s-", place), &handover->token, place)) return false;
+    strcpy(handover->sign_text, suffix + 1);
+    return name_socket(handover, handover->sign, suffix);
 }
 
-void hr_put_up_holders_sign(const Handover *handover, int sign, int pid) { name_sign(handover, sign, HELD, pid, 0); }
-
-static void leave_holder(Handover *handover) {
-    close_descriptor(&handover->holder[1]);
-    close_descriptor(&handover->holder[0]);
+int64_t hr_resident_bytes(const Handover *handover) {
+    struct stat facts;
+    return fstat(handover->file, &facts) ? 0 : 512 * facts.st_blocks;
 }
+
+static uint64_t inode_of(int file) {
+    struct stat facts;
+    return fstat(file, &facts) ? 0 : facts.st_ino;
+}
+
+static bool name_gauge(char suffix[static 80], const Settings *settings, uint64_t inode, int64_t mib) {
+    char shown[48];
+    sprintf(shown, "%lu-%ld", inode, mib);
+    return write_proof(suffix + sprintf(suffix, "+%ld-", mib), &settings->ring_key, shown);
+}
+
+void hr_show_gauge(Handover *handover, const Settings *settings) {
+    int64_t mib = round_up(hr_resident_bytes(handover), MB) / MB;
+    if (mib == handover->shown_mib || handover->file < 0) return;
+    int old = handover->gauge, gauge = new_socket();
+    char suffix[80];
+    if (name_gauge(suffix, settings, inode_of(gauge), mib) && name_socket(handover, gauge, suffix)) {
+        handover->gauge = gauge;
+        handover->shown_mib = mib;
+        close_descriptor(&old);
+    } else {
+        close_descriptor(&gauge);
+    }
+}
+
+void hr_hide_gauge(Handover *handover) { close_descriptor(&handover->gauge); }
 
 static bool is_same_user(int peer) {
     struct ucred credentials;
@@ -147,8 +172,10 @@ static bool offer_at(Handover *handover, const Key *key) {
     return false;
 }
 
+bool hr_offer_again(Handover *handover) { return offer_at(handover, &handover->address_key); }
+
 static bool offer(Handover *handover) {
-    if (hr_is_in_handler) return offer_at(handover, &handover->address_key); /* to sign anything takes memory */
+    if (hr_is_in_handler) return hr_offer_again(handover); /* to sign anything takes memory */
     /* The sign comes first, so that a feeder that starts just now gets one or the other.
      * Without one, a late feeder waits for the next offer. */
     if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
@@ -179,90 +206,59 @@ bool hr_is_answered(Handover *handover, double give_up_at) {
     return send_byte(handover); /* a feeder's death empties the socket too */
 }
 
-/* `sign` is what follows the feeder's address. Returns -1 if it is forged or ours, or /proc hides the rank. */
-static int64_t signed_ring_bytes(const Handover *handover, const Settings *settings, const char *sign) {
-    int pid, file, pipe, length = 0;
-    char path[64], link[7], expected[KEY_BYTES + 1];
-    struct stat facts;
-    Key token, proof;
-    if (sscanf(sign, "%9d-%9d-%9d-%n", &pid, &file, &pipe, &length) != 3 || !length) return -1;
-    if (pid == getpid() && file == handover->file) return -1;
-    sprintf(path, "/proc/%d/fd/%d", pid, file);
-    if (readlink(path, link, sizeof link) != sizeof link || memcmp(link, "/memfd:", sizeof link)) return -1;
-    if (stat(path, &facts)) return -1; /* only now, since to look at any other file might block */
-    uint64_t inode = facts.st_ino;
-    if (hr_sign(&token, &settings->ring_key, KEY_BYTES, &inode, sizeof inode) ||
-        hr_sign(&proof, &token, KEY_BYTES, sign, (size_t)length - 1))
-        return -1;
-    write_half_in_hex(expected, &proof);
-    return strncmp(sign + length, expected, KEY_BYTES) || sign[length + KEY_BYTES] != '\n' ? -1 : 512 * facts.st_blocks;
-}
-
 static double worked_s(void) {
     struct timespec worked;
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &worked);
     return (double)worked.tv_sec + (double)worked.tv_nsec * 1e-9;
 }
 
-/* Whether the rank has gone, of the holder with this true sign. */
-static bool is_left(const char *sign) {
-    char path[64];
-    sprintf(path, "/proc/%d/fd/0", atoi(sign));
-    struct pollfd pipe = {.fd = open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-    bool has_broken = poll(&pipe, 1, 0) > 0;
-    close_descriptor(&pipe.fd);
-    return has_broken;
+/* The bytes that a row of /proc/net/unix shows, or -1 if it is no true gauge, or ours. Only a whole row counts.
+ * A stranger's name can hold a newline, but is too short to hold all that. */
+static int64_t read_gauge(const char *row, const char *address, const Settings *settings, uint64_t own) {
+    uint64_t inode;
+    int64_t mib;
+    int name_at = 0;
+    char expected[80];
+    const char *suffix = strstr(row, address);
+    if (!suffix || sscanf(row, "%*x: %*x %*x %*x %*x %*x %lu %n", &inode, &name_at) != 1) return -1;
+    if (suffix != row + name_at || inode == own || sscanf(suffix += strlen(address), "+%9ld-", &mib) != 1) return -1;
+    if (!name_gauge(expected, settings, inode, mib)) return -1;
+    return strcmp(suffix, strcat(expected, "\n")) ? -1 : mib * MB;
 }
 
-static Neighbours find_signs(const Handover *handover, const Settings *settings, double most_s, bool of_holders) {
+Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
     Neighbours found = {0};
-    char line[256], prefix[64];
-    strcpy(write_half_in_hex(stpcpy(prefix, "@headrace-"), &handover->address_key), of_holders ? HELD : RUNNING);
+    char line[256], address[64];
+    write_half_in_hex(stpcpy(address, "@headrace-"), &handover->address_key);
+    uint64_t own = inode_of(handover->gauge);
     double give_up_at = worked_s() + most_s;
     FILE *listing = fopen("/proc/net/unix", "re");
     if (!listing) return found;
     for (int lines = 1; fgets(line, sizeof line, listing) && (lines % 64 || worked_s() < give_up_at); lines++) {
-        const char *sign = strstr(line, prefix);
-        int64_t bytes = sign ? signed_ring_bytes(handover, settings, sign + strlen(prefix)) : -1;
-        if (bytes >= 0 && (!of_holders || is_left(sign + strlen(prefix)))) found.ranks++, found.bytes += bytes;
+        int64_t bytes = read_gauge(line, address, settings, own);
+        if (bytes >= 0) found.ranks++, found.bytes += bytes;
     }
     found.are_all = feof(listing);
     fclose(listing);
     return found;
 }
 
-Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
-    return find_signs(handover, settings, most_s, false);
-}
-
-int64_t hr_held_bytes(const Handover *handover, const Settings *settings, double most_s) {
-    return find_signs(handover, settings, most_s, true).bytes;
-}
-
 bool hr_ring_doorbell(Handover *handover) {
     if (send_byte(handover)) return true;
     if (handover->file < 0) return false; /* it has hung up */
-    bool was = hr_may_sleep(true); /* it should not, but then the audit must see it */
     close_descriptor(&handover->socket);
-    bool is_offered = offer(handover);
-    if (is_offered && handover->holder[1] >= 0 && write(handover->holder[1], "\n", 1) == 1) leave_holder(handover);
-    hr_may_sleep(was);
-    return is_offered;
+    return offer(handover);
 }
 
-static const char *name_notes(char name[static 64], const Settings *settings, const char *suffix) {
+const char *hr_name_notes(char name[static 64], const Settings *settings, const char *suffix) {
     strcpy(write_half_in_hex(stpcpy(name, "headrace-"), &settings->address_key), suffix);
     return name;
-}
-
-static void append_line(const Settings *settings, const char *suffix, const char *line) {
-    hr_start_appending(settings->directory, name_notes((char[64]){0}, settings, suffix), line);
 }
 
 void hr_leave_note(const Settings *settings, int64_t incarnation) {
     char line[48];
     snprintf(line, sizeof line, "\n%ld %ld\n", settings->rank, incarnation);
-    append_line(settings, ".starts", line);
+    hr_start_appending(settings->directory, hr_name_notes((char[64]){0}, settings, ".starts"), line);
 }
 
 void hr_leave_ending(const Settings *settings, const Header *header) {
@@ -270,23 +266,11 @@ void hr_leave_ending(const Settings *settings, const Header *header) {
     int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
     if (file < 0 || read(file, boot, sizeof boot - 1) != sizeof boot - 1) boot[0] = 0;
     close_descriptor(&file);
-    snprintf(line, sizeof line, "\n%ld %ld %ld %ld %ld %ld %ld %ld %s .\n", settings->rank,
+    snprintf(line, sizeof line, "\n%ld %ld %ld %ld %ld %ld %ld %ld %s", settings->rank,
              load(&header->incarnation), load(&header->closed), load(&header->stopped),
              load(&header->opening), load(&header->opened_ns), load(&header->closed_ns), settings->start,
              boot);
-    append_line(settings, ".ends", line);
-}
-
-void hr_leave_bytes(const Settings *settings, const Handover *handover) {
-    char line[32];
-    struct stat facts;
-    if (fstat(handover->file, &facts)) return;
-    snprintf(line, sizeof line, "\n%ld .\n", 512 * (long)facts.st_blocks);
-    append_line(settings, ".left", line);
-}
-
-Errand *hr_sum_bytes_left_behind(const Settings *settings) {
-    return hr_start_summing(settings->directory, name_notes((char[64]){0}, settings, ".left"));
+    hr_start_appending_number(settings->directory, hr_name_notes((char[64]){0}, settings, ".ends"), line, "opening");
 }
 
 void hr_let_go_of_header(const Handover *handover) {
@@ -294,7 +278,7 @@ void hr_let_go_of_header(const Handover *handover) {
 }
 
 void hr_hang_up(Handover *handover) {
-    leave_holder(handover); /* first, so that a feeder that starts just now finds one sign or the other */
+    hr_hide_gauge(handover);
     take_down_sign(handover);
     close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */
     close_descriptor(&handover->file);

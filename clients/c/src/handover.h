@@ -7,8 +7,9 @@
 typedef struct {
     char *memory;
     int64_t bytes;
-    int file, socket, sign, pipe; /* -1 when closed */
-    int holder[2];                /* both ends of its pipe, so that writing draws no signal; or -1 */
+    int file, socket, sign, pipe, gauge; /* -1 when closed */
+    int64_t shown_mib;                   /* by the gauge */
+    char sign_text[80];
     Key address_key, token;
 } Handover;
 
@@ -22,17 +23,22 @@ bool hr_ring_doorbell(Handover *handover);
 /* Whether a feeder has looked at the ring since this call began. It is the one call that waits. */
 bool hr_is_answered(Handover *handover, double give_up_at);
 
-/* The other ranks that run on this node, and the memory that their rings take. */
+/* For a thread that has no part in the rank's calls. Returns whether a feeder has the ring now. */
+bool hr_offer_again(Handover *handover);
+
+int64_t hr_resident_bytes(const Handover *handover);
+
+/* Shows the node's other ranks what this ring takes, as Gauge in ring/handover.py does. */
+void hr_show_gauge(Handover *handover, const Settings *settings);
+void hr_hide_gauge(Handover *handover);
+
+/* The other ranks that run on this node, and the memory that their rings take, by their gauges. */
 typedef struct {
     int64_t ranks, bytes;
     bool are_all; /* the search was not cut short */
 } Neighbours;
 
 Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s);
-
-/* The memory in the rings that holders keep, of ranks that have gone. */
-int64_t hr_held_bytes(const Handover *handover, const Settings *settings, double most_s);
-void hr_put_up_holders_sign(const Handover *handover, int sign, int pid);
 
 /* As let_go_of_header in ring/handover.py. */
 void hr_let_go_of_header(const Handover *handover);
@@ -46,6 +52,5 @@ void hr_leave_note(const Settings *settings, int64_t incarnation);
 /* Says there how it has ended, as ring/endings.py does. */
 void hr_leave_ending(const Settings *settings, const Header *header);
 
-/* Says there how much memory its ring keeps while it waits for a paused feeder, and sums what others said. */
-void hr_leave_bytes(const Settings *settings, const Handover *handover);
-Errand *hr_sum_bytes_left_behind(const Settings *settings);
+/* The name in the run's `logs` of the node's notes of one kind. */
+const char *hr_name_notes(char name[static 64], const Settings *settings, const char *suffix);

@@ -7,6 +7,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "unread.h"
+
 #define FEEDER_BYTES (64 * MB)
 #define TABLES_BYTES ((int64_t)offsetof(Ring, attached))
 #define LOOK_EVERY_S 1.0 /* and whenever the ring has grown */
@@ -96,7 +98,6 @@ static void look(Share *share, const Settings *settings) {
 
 void hr_read_notes(Share *share, const Settings *settings) {
     if (share->handover->socket >= 0) share->left_bytes = hr_sum_bytes_left_behind(settings);
-    else share->held_bytes = hr_held_bytes(share->handover, settings, LOOK_S);
 }
 
 static void count_marks(Share *share, const Ring *ring) {
@@ -113,9 +114,8 @@ int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writ
         share->looked_at = now_s();
         share->top = MAX(top, share->top);
         if (share->counts_ranks) look(share, settings);
-        if (share->held_bytes) share->held_bytes = hr_held_bytes(share->handover, settings, LOOK_S);
     }
-    int64_t left_bytes = share->held_bytes + (share->handover->socket < 0 ? 0 : hr_errand_sum(share->left_bytes));
+    int64_t left_bytes = share->handover->socket < 0 ? 0 : hr_errand_sum(share->left_bytes);
     if (!left_bytes || load(&writer->ring->header.feeder)) return share->bytes;
     int64_t untaken = MAX(share_of(share, share->ranks), share->bytes) - left_bytes / share->ranks;
     return MAX(0, MIN(share->bytes, untaken));

@@ -13,7 +13,6 @@ typedef struct {
     double looked_at;
     int64_t top;                     /* the ring's highest at any look */
     Errand *left_bytes;              /* by earlier starts and members */
-    int64_t held_bytes;              /* likewise, while there is no feeder */
     bool heeds_node;                 /* unless `ring_mb` alone is set */
 } Share;
 

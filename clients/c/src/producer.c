@@ -8,12 +8,11 @@
 #include <unistd.h>
 #include <unwind.h>
 
-#include "holder.h"
 #include "memory.h"
 #include "rank.h"
 #include "status.h"
+#include "unread.h"
 #include "whole.h"
-#include "witness.h"
 
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23 /* Linux 5.14 and later */
@@ -22,6 +21,7 @@
 #define RETRY_S 0.01
 #define ANSWER_S 0.04      /* that a close waits for its feeder, even past the deadline: producer.py says why */
 #define LAST_ANSWER_S 0.47 /* of the step, after which it does not */
+#define LATE_FEEDER_S 5.0  /* from the opening. For so long, a closed ring that no feeder has had is still offered. */
 #define UNMAPPING_S 0.02 /* of an open, for the rings of closed producers */
 #define UNMAPPED_AT_ONCE_BYTES (32 * MB)
 #define LIMIT_US 500000
@@ -35,11 +35,22 @@ struct headrace {
     int64_t last_serial;   /* that it had published by then */
     sigset_t blocked;      /* as it opened */
     Handover handover;
+    UnreadNote *note;
+    double note_waits_s; /* of the present step */
     Footprint footprint;
     Rank rank;
 };
 
+/* The descriptors of a closed producer that still offers its ring. */
+typedef struct Lingering {
+    struct Lingering *next;
+    Handover handover;
+    int64_t bytes;
+    double give_up_at;
+} Lingering;
+
 static headrace *producers; /* whose rings are mapped */
+static Lingering *lingering; /* under the same lock */
 static _Thread_local headrace *volatile called; /* whose call a signal's handler would interrupt */
 static pthread_mutex_t producers_lock = PTHREAD_MUTEX_INITIALIZER;
 static pthread_once_t fork_watch = PTHREAD_ONCE_INIT;
@@ -53,8 +64,8 @@ static void disown_in_child(void) {
         out->refusal = "This producer belongs to the parent process: open a new one after the fork.";
         hr_hang_up(&out->handover);
     }
+    for (; lingering; lingering = lingering->next) hr_hang_up(&lingering->handover);
     hr_forget_errands();
-    hr_forget_witness();
     unlock();
 }
 
@@ -81,19 +92,71 @@ static void spend(Rank *rank) {
     Budget *budget = &rank->budget;
     Header *header = &rank->writer.ring->header;
     budget->spent_s += hr_lap(&rank->stopwatch, &budget->excused_s);
-    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s + budget->excused_s, rank->step);
-    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s, rank->step);
+    hr_add_off_core(&rank->off_core);
+    double blocked_s = budget->spent_s + budget->excused_s;
+    double unexcused_s = blocked_s - MIN(rank->off_core.waited_s, budget->excused_s);
+    note_longest(&header->blocked_us, &header->blocked_step, blocked_s, rank->step);
+    note_longest(&header->unexcused_us, &header->unexcused_step, unexcused_s, rank->step);
+    note_longest(&header->worked_us, &header->worked_step, unexcused_s - rank->off_core.idle_s, rank->step);
 }
 
 /* As ring/overruns.py does. */
-static void note_overrun(Rank *rank) {
-    Header *header = &rank->writer.ring->header;
-    int64_t us = load(&header->unexcused_us), step = load(&header->unexcused_step);
-    char line[72];
-    if (us <= LIMIT_US) return;
-    snprintf(line, sizeof line, "\n%ld %ld %ld\n", rank->settings.rank, MAX(0, step), us);
-    hr_start_appending(rank->settings.directory, "overruns", line);
+static void note_overrun(const Settings *settings, const Word *us, const Word *step, const char *how) {
+    char line[80];
+    if (load(us) <= LIMIT_US) return;
+    snprintf(line, sizeof line, "\n%ld %ld %ld%s\n", settings->rank, MAX(0, load(step)), load(us), how);
+    hr_start_appending(settings->directory, "overruns", line);
     hr_await_errands(ERRAND_S);
+}
+
+static void show_gauge(headrace *out) {
+    if (out->rank.share.counts_ranks && !out->refusal) hr_show_gauge(&out->handover, &out->rank.settings);
+}
+
+/* After a put. The rank may be killed once that returns, so a step waits for its note, though only briefly. */
+static void tell_of_put(headrace *out) {
+    const Header *header = &out->rank.writer.ring->header;
+    show_gauge(out);
+    if (hr_ring_doorbell(&out->handover) && load(&header->feeder)) return hr_remove_note(out->note);
+    if (load(&header->stopped) || out->refusal || !hr_write_note(out->note, &out->handover, false)) return;
+    double began = now_s();
+    hr_await_errands(MIN(ERRAND_S - out->note_waits_s, hr_left_s(out) / 8));
+    out->note_waits_s += now_s() - began;
+}
+
+static void offer_until_taken(void *argument) {
+    Lingering *ring = argument, **link = &lingering;
+    for (bool is_done = false; !is_done;) {
+        nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
+        lock();
+        if ((is_done = hr_offer_again(&ring->handover) || now_s() > ring->give_up_at)) {
+            hr_hang_up(&ring->handover);
+            while (*link != ring) link = &(*link)->next;
+            *link = ring->next;
+        }
+        unlock();
+    }
+    free(ring);
+}
+
+/* As Producer._linger in producer/producer.py. If it finds a thread, that takes the descriptors over. */
+static void linger(headrace *out) {
+    Handover *own = &out->handover;
+    double give_up_at = (double)load(&out->rank.writer.ring->header.opened_ns) / 1e9 + LATE_FEEDER_S;
+    Lingering *ring = hr_is_in_handler || now_s() > give_up_at ? NULL : malloc(sizeof *ring);
+    if (!ring) return;
+    hr_hide_gauge(own);
+    lock();
+    *ring = (Lingering){lingering, *own, hr_resident_bytes(own), give_up_at};
+    int64_t bytes = 0;
+    for (const Lingering *other = lingering; other; other = other->next) bytes += other->bytes;
+    if (bytes <= out->rank.writer.most_bytes && hr_try_long_errand(offer_until_taken, ring)) {
+        lingering = ring;
+        own->file = own->sign = own->pipe = -1;
+    } else {
+        free(ring);
+    }
+    unlock();
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -126,6 +189,7 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
     store(&rank->writer.ring->header.start, rank->settings.start);
+    out->note = hr_new_note(&rank->settings, load(&rank->writer.ring->header.opened_ns));
     hr_reset_chains(&rank->chains, &rank->writer);
     rank->budget.whole_s = rank->budget.deadline_s = rank->settings.deadline_s;
     rank->step = NO_STEP;
@@ -171,6 +235,7 @@ static void destroy(headrace *out) {
         munmap(out->handover.memory, (size_t)out->handover.bytes);
     }
     hr_release_errand(out->rank.share.left_bytes);
+    hr_release_note(out->note);
     hr_free_settings(&out->rank.settings);
     hr_free_writer(&out->rank.writer);
     hr_free_kinds(out->rank.kinds.newest);
@@ -214,6 +279,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     if (!hr_ring_doorbell(&out->handover) || (settings->ranks && settings->rank >= settings->ranks))
         hr_leave_note(settings, out->rank.writer.incarnation);
     hr_read_notes(&out->rank.share, settings);
+    show_gauge(out);
     hr_await_errands(ERRAND_S);
     hr_may_sleep(false);
     spend(&out->rank);
@@ -244,6 +310,7 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes) {
     if (madvise(writer->ring->data, (size_t)bytes, MADV_POPULATE_WRITE))
         for (volatile char *page = writer->ring->data; page < writer->ring->data + bytes; page += PAGE_BYTES)
             *page = *page;
+    show_gauge(out);
     return HEADRACE_OK;
 }
 
@@ -286,9 +353,8 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, const 
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
     const Writer *writer = &out->rank.writer;
     int64_t puts = out->rank.crowds.looked_at;
-    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS)) &&
-        !hr_ring_doorbell(&out->handover) && !load(&writer->ring->header.stopped) && hr_start_holder(&out->handover, false))
-        hr_await_errands(MIN(ERRAND_S, hr_left_s(out)));
+    if (new_step) out->note_waits_s = 0;
+    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) tell_of_put(out);
     int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
     hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
@@ -372,28 +438,25 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     store(&header->closed, how);
     double last_wait_at = began + LAST_ANSWER_S - out->rank.budget.spent_s;
     double answer_by = MIN(began + ANSWER_S, last_wait_at);
-    bool has_feeder = hr_ring_doorbell(&out->handover);
-    hr_may_sleep(true);
-    /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
+    bool has_feeder = hr_ring_doorbell(&out->handover), has_put = out->rank.step != NO_STEP;
+    /* The notes come before the last offer, so that a feeder that starts now gets one or the other. */
     if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
-        if (has_feeder) hr_leave_bytes(&out->rank.settings, &out->handover);
-        else if (out->rank.step != NO_STEP && !load(&header->stopped)) hr_start_holder(&out->handover, true);
+        if (has_feeder || (has_put && !load(&header->stopped))) hr_write_note(out->note, &out->handover, true);
         hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
-    hr_may_sleep(false); /* so short a nap is never taken for a freeze */
     while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at)
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
     spend(&out->rank);
-    hr_may_sleep(true);
     /* The memory stays mapped until a later open: unmapping gigabytes would break the deadline.
      * The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     if (interrupted == out) hr_let_go_of_header(&out->handover);
+    if (has_put && how != HEADRACE_ABORTED && !out->has_feeder && !load(&header->feeder)) linger(out);
     hr_hang_up(&out->handover);
-    hr_may_sleep(false);
     spend(&out->rank);
-    note_overrun(&out->rank);
+    note_overrun(&out->rank.settings, &header->unexcused_us, &header->unexcused_step, "");
+    note_overrun(&out->rank.settings, &header->worked_us, &header->worked_step, " worked");
     out->is_closed = interrupted != out; /* or else a call is still using its ring */
     hr_is_in_handler = was_in_handler;
     called = interrupted;

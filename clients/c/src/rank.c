@@ -110,6 +110,7 @@ static headrace_status move_to_step(Rank *rank, Put *put) {
     }
     if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step, rank->writer.most_bytes);
     rank->step_bytes = MIN(MAX_PUT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
+    if (put->is_first && rank->step != NO_STEP) rank->off_core = (OffCore){0};
     rank->step = put->entry.step;
     if (put->budget != &rank->budget) {
         hr_end_crowds_step(&rank->crowds, &rank->kinds, rank->budget.number,
@@ -317,7 +318,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
     hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done, entry->bytes);
     entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
-    entry->excused_ms = rank->budget.excused_s * 1e3;
+    hr_add_off_core(&rank->off_core);
+    entry->excused_ms = MIN(rank->off_core.waited_s, rank->budget.excused_s) * 1e3;
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &permutation);
     if (has_slot) {

@@ -24,6 +24,7 @@ typedef struct {
     int64_t step, step_bytes;
     int64_t passing_bytes; /* what this step has copied that waits for no target */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
+    OffCore off_core;    /* in the present step */
     Gathering gathering; /* for the next put */
 } Rank;
 

@@ -34,7 +34,7 @@ typedef struct {
     _Alignas(32) Word latest_unopened[4]; /* the last of those that do not fit below */
     Word start;                           /* the number in HEADRACE_START, or 0 */
     Word unread[2], warmed;               /* the feeder's again */
-    Word tally_id_kinds, spare[2], room;  /* and the rank's */
+    Word tally_id_kinds, worked_us, worked_step, room; /* and the rank's */
     _Alignas(32) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 

@@ -7,10 +7,10 @@
 
 #include "common.h"
 #include "status.h"
-#include "witness.h"
 
 #define MOST_READINGS 3
 #define BRIEF_S 1e-3
+#define GRACE_S 0.05
 #define UNKNOWN (-1.0) /* not NaN: to compare that kills a simulation that traps invalid operations */
 
 typedef struct {
@@ -22,7 +22,7 @@ static _Thread_local struct {
     Reading last;
     double judged_to, excused_s;
     bool may_sleep;
-    double witnessed_s; /* `hr_frozen_s`, as far as it has been judged */
+    OffCore off_core; /* until a rank takes it */
 } thread;
 
 /* Of this thread, since it began. */
@@ -58,15 +58,11 @@ static double look(void) {
     }
     double elapsed_s = now - thread.judged_to, in_doubt_s = thread.judged_to - before.at;
     double waits_s = before.waited_s < 0 ? 0 : MAX(0, after->waited_s - before.waited_s);
-    double excused_s = MAX(0, waits_s - in_doubt_s);
-    double frozen_s = MAX(0, elapsed_s - waits_s - (after->worked_s - before.worked_s) - GRACE_S);
-    if (thread.may_sleep && !hr_is_in_handler) {
-        double earlier_s = thread.witnessed_s;
-        thread.witnessed_s = hr_frozen_s();
-        frozen_s = MIN(frozen_s, thread.witnessed_s - earlier_s);
-    }
-    if (thread.may_sleep || after->faults == before.faults) excused_s += frozen_s;
-    thread.excused_s += MIN(excused_s, elapsed_s);
+    double excused_s = MIN(MAX(0, waits_s - in_doubt_s), elapsed_s), worked_s = after->worked_s - before.worked_s;
+    thread.off_core.waited_s += excused_s;
+    thread.off_core.idle_s += MAX(0, elapsed_s - excused_s - worked_s);
+    if (!thread.may_sleep && after->faults == before.faults) excused_s += MAX(0, elapsed_s - waits_s - worked_s - GRACE_S);
+    thread.excused_s += excused_s;
     return thread.judged_to = now;
 }
 
@@ -77,6 +73,7 @@ double hr_start(Stopwatch *watch) {
     /* A wait that began before this reading is in no difference of two. But a reading is no work. */
     double now = now_s();
     if (now - watch->since > GRACE_S) {
+        thread.off_core.idle_s += now - watch->since;
         thread.excused_s += now - watch->since - GRACE_S;
         read_counts(thread.judged_to = now);
     }
@@ -88,12 +85,16 @@ double hr_own_now_s(void) {
     return now - thread.excused_s;
 }
 
-bool hr_may_sleep(bool may) {
-    if (may == thread.may_sleep || hr_is_in_handler) return thread.may_sleep;
+void hr_may_sleep(bool may) {
+    if (may == thread.may_sleep || hr_is_in_handler) return;
     look();
-    if ((thread.may_sleep = may)) thread.witnessed_s = hr_begin_witness();
-    else hr_end_witness();
-    return !may;
+    thread.may_sleep = may;
+}
+
+void hr_add_off_core(OffCore *step) {
+    step->waited_s += thread.off_core.waited_s;
+    step->idle_s += thread.off_core.idle_s;
+    thread.off_core = (OffCore){0};
 }
 
 double hr_lap(Stopwatch *watch, double *excused_s) {

@@ -20,7 +20,7 @@ BANDS = 6  # of ranks, and of steps, in the table of bias
 
 
 def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any] | None = None) -> bool:
-    """Print the audit, and return whether the promises held. `status` says what has been forgotten."""
+    """Print the audit, and return whether it found no violation. `status` says what has been forgotten."""
     tell_caveats(ledger, console)
     totals = ledger.totals()
     grid = Table.grid(padding=(0, 2))
@@ -48,7 +48,7 @@ def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any]
     _tell_of_nodes(ledger, console)
     console.print(
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
-        f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
+        f"less waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
     )
     _tell_of_the_past(ledger, status or {}, console)
     _tell_of_ranks(ledger, console)
@@ -60,8 +60,13 @@ def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any]
     violations = ledger.audit()
     for violation in violations[:MOST_SHOWN]:
         console.print(f"Violation of {violation.promise}: {violation.sentence}", style="red")
+    for sentence in (unproven := ledger.unproven())[:MOST_SHOWN]:
+        console.print(f"P1 is not shown: {sentence}", style="yellow")
     if violations:
         console.print(f"The audit failed, with {len(violations)} violation(s).", style="bold red")
+    elif unproven:
+        doubt = f"The audit found no violation, but cannot show P1 for {len(unproven)} step(s)."
+        console.print(doubt, style="bold yellow")
     else:
         console.print("The audit passed: the records agree with all five promises.", style="bold green")
     return not violations
@@ -93,13 +98,13 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
             f"{sample} ({member}{identity.kind}, incarnation {identity.incarnation}): {fate.state}{known}"
         )
     counted = {
-        steps.incarnation
+        steps.incarnation: steps.reason
         for steps in ledger.unrecorded()
         if steps.rank == rank and steps.first_step <= step <= steps.last_step
-    } - {identity.incarnation for identity in found if kind}
-    for incarnation in sorted(counted):
+    }
+    for incarnation in sorted(counted.keys() - {identity.incarnation for identity in found if kind}):
         console.print(
-            f"{sample} (incarnation {incarnation}): dropped, reason ring_full, "
+            f"{sample} (incarnation {incarnation}): dropped, reason {counted[incarnation]}, "
             "if it was offered in a kind of which only a count was recorded"
         )
     if found or counted:
@@ -164,11 +169,11 @@ def _tell_of_members(ledger: "headrace.Ledger", console: Console) -> None:
 
 def _tell_of_unrecorded(ledger: "headrace.Ledger", console: Console) -> None:
     """Print the unrecorded steps, which the table of bias cannot show: they have no kind and no keep rate."""
-    by_rank: Counter[int] = Counter()
+    by_rank: Counter[tuple[int, str]] = Counter()
     for steps in ledger.unrecorded():
-        by_rank[steps.rank] += steps.samples
-    for rank, samples in by_rank.most_common(MOST_SHOWN):
-        console.print(f"Not in that table: rank {rank} dropped {samples:,} sample(s) whole, as ring_full.")
+        by_rank[steps.rank, steps.reason] += steps.samples
+    for (rank, reason), samples in by_rank.most_common(MOST_SHOWN):
+        console.print(f"Not in that table: rank {rank} dropped {samples:,} sample(s) whole, as {reason}.")
 
 
 def _bias(ledger: "headrace.Ledger") -> Table:

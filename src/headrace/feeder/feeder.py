@@ -25,13 +25,11 @@ from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.uplink import FeederUplink
 from headrace.ring.endings import LastWords
-from headrace.ring.layout import TallyEntry
 from headrace.ring.reader import RingReader
 
 LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
-DRIFT = 1e-3  # between two monotonic clocks: NTP may slew each by half of this
 
 
 class RingMemory(NamedTuple):
@@ -63,6 +61,7 @@ class Feeder:
         self._endings: list[tuple[LastWords, bool]] = []  # that wait for news of the run
         self._endings_in = 0  # their event batch, until that is durable
         self._on_endings_filed: Callable[[], None] = lambda: None
+        self._counts_in: list[tuple[int, Callable[[], None]]] = []  # event batches, and whom to tell of each
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog(host.now)
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
@@ -81,8 +80,6 @@ class Feeder:
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
         self.take_last_rings: Callable[[], None] = lambda: None
-        # Attaches the rings of ranks that went before it came. Only news of the run tells which belong to it.
-        self.take_held_rings: Callable[[], None] = lambda: None
         # Asked once the stream has stopped: whether the attached runs, which end with this, are done.
         self.are_others_done: Callable[[], bool] = lambda: True
 
@@ -149,14 +146,19 @@ class Feeder:
         for start in starts:
             self._event_buffer.write(start)
 
-    def report_unreadable(self, rank: int, counts: Iterable[TallyEntry]) -> None:
-        """What was put in a ring of another version, or of the stream before a resume."""
-        for count in () if self._event_buffer.signed_off else counts:
-            self._event_buffer.write(Unrecorded(rank, *count[:4]))
+    def report_counts(
+        self, counts: Iterable[Unrecorded], on_filed: Callable[[], None] = lambda: None
+    ) -> None:
+        """What was put in rings that it cannot read: they have gone, or are of another release."""
+        if self._event_buffer.signed_off:
+            return
+        for count in counts:
+            self._event_buffer.write(count)
             self._event_buffer.counts.update(
-                dict.fromkeys(("offered", f"dropped/{Reason.RING_FULL}"), count.samples)
+                dict.fromkeys(("offered", f"dropped/{count.reason}"), count.samples)
             )
-            self._event_buffer.note_put(rank, count.first_step, count.samples, 0, 0.0, 0.0)
+            self._event_buffer.note_put(count.rank, count.first_step, count.samples, 0, 0.0, 0.0)
+        self._counts_in.append((self._event_buffer.open_batch, on_filed))
 
     def report_endings(self, endings: list[tuple[LastWords, bool]], on_filed: Callable[[], None]) -> None:
         """Those of ranks that closed before this feeder came, as `endings_of_node` gives them."""
@@ -169,20 +171,14 @@ class Feeder:
         self._noted.add(source)
         return True
 
-    def is_of_this_stream(self, words: LastWords, is_dated: bool = True) -> bool:
-        """An ending from before the run was resumed must not end the new stream."""
-        assert self._news
-        age_s = max(0.0, self._host.now() - max(words.opened_ns, words.closed_ns) / 1e9)
-        is_recent = not words.opening and is_dated and age_s * (1 + DRIFT) < self._news.open_s
-        return is_recent or max(1, words.opening) == 1 + self._news.resumes
-
-    def _write_endings(self) -> None:
+    def _write_endings(self, opening: int) -> None:
         attached = {(source.reader.rank, source.reader.opened_ns) for source in self._sources}
         for words, is_dated in self._endings:
             how = news_of_ending(words.how, was_told=bool(words.stopped))
             now = self._host.now()
             clock, at = self.clock if is_dated else None, min(now, words.closed_ns / 1e9)
-            if self.is_of_this_stream(words, is_dated):
+            # An ending from before a resume must not end the new stream, nor one that may be from before.
+            if (words.opening or words.closed_in or 1) == opening:
                 self._event_buffer.write(Ended(words.rank, words.incarnation, words.how))
                 start = words.rank, words.incarnation, words.opened_ns
                 self._event_buffer.note_sighting(
@@ -208,7 +204,6 @@ class Feeder:
     def hung_up(self, source: RingSource) -> None:
         """The rank has closed its socket, or died."""
         source.hung_up = True
-        source.reader.note_left()
         if source in self._sources:
             self._left_at[source] = self._host.now()
         self.wake()
@@ -275,9 +270,10 @@ class Feeder:
             source.confirm()
             if is_new_leader:
                 source.meet_leader()
-        self.take_held_rings()
+        while self._counts_in and self._counts_in[0][0] <= self._event_buffer.durable:
+            self._counts_in.pop(0)[1]()
         if self._endings and not self._event_buffer.signed_off:
-            self._write_endings()
+            self._write_endings(1 + news.resumes)
         elif (self._endings_in or self._noted) and self._endings_in <= self._event_buffer.durable:
             self._noted = {source for source in self._noted if not source.has_filed_ending}
             if not self._noted and not self._endings:

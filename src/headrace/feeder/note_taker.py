@@ -1,4 +1,4 @@
-"""Keeps a node's notes of endings (ring/endings.py) for its feeder, on a thread of its own.
+"""Keeps a node's notes (ring/endings.py, ring/unread.py) for its feeder, on a thread of its own.
 
 The run directory may be on a shared file system that is slow or hung. If the feeder waited for that, it would
 send no samples meanwhile. It would not answer a closing rank either, which would then wait for it too.
@@ -6,21 +6,23 @@ send no samples meanwhile. It would not answer a closing rank either, which woul
 
 import threading
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from headrace.core.settings.run import Run
 from headrace.ring.endings import (
     LastWords,
-    forget_bytes,
     forget_endings,
     forget_spares,
     leave_ending,
     leave_spare,
     spares_of_node,
 )
+from headrace.ring.unread import forget_rings
 
 PATIENCE_S = 0.02  # half of what a closing rank has for its feeder
+MOST_RINGS = 1 << 16
 
 
 class NoteTaker:
@@ -28,7 +30,8 @@ class NoteTaker:
         self._run, self._node = run, node
         self._changed = threading.Condition()
         self._endings: list[LastWords] = []  # neither written yet, nor filed
-        self._forgets_endings = self._forgets_bytes = False
+        self._forgets_endings = self._forgets_rings = False
+        self._rings: deque[str] = deque(maxlen=MOST_RINGS)  # the names of those whose notes are out of date
         self._is_working = False
         self.inherited = spares_of_node(run, node)  # which stay until they are filed
         self._in_call_since: float | None = None
@@ -52,9 +55,11 @@ class NoteTaker:
             forget_spares(self._run, self._node)
             self._wake()
 
-    def forget_bytes(self) -> None:
+    def forget_rings(self, names: Iterable[str]) -> None:
+        """Earlier ones are looked for again, as a slow file system may have brought their notes since."""
         with self._changed:
-            self._forgets_bytes = True
+            self._rings += names
+            self._forgets_rings = True
             self._wake()
 
     def finish(self) -> None:
@@ -85,7 +90,7 @@ class NoteTaker:
             return partial(forget_endings, self._run, self._node)
         if self._endings:
             return partial(leave_ending, self._run, self._node, self._endings.pop(0))
-        if self._forgets_bytes:
-            self._forgets_bytes = False
-            return partial(forget_bytes, self._run, self._node)
+        if self._forgets_rings:
+            self._forgets_rings = False
+            return partial(forget_rings, self._run, self._node, set(self._rings))
         return None

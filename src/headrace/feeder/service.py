@@ -17,7 +17,7 @@ from headrace.client.close_detector import CloseDetector
 from headrace.core.native.atomics import require_ordering
 from headrace.core.settings.ensemble import launched_ranks
 from headrace.core.settings.run import Run, check_settled, node_name
-from headrace.core.stored.records import Started
+from headrace.core.stored.records import Reason, Started, Unrecorded
 from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.outlets import Outlets
@@ -25,12 +25,12 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.feeder.warmer import Warmer
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
-from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, receive_ring
-from headrace.ring.holder import end_holder, find_held_rings
-from headrace.ring.layout import count_in_any_version
+from headrace.ring.endings import clock_of_node, endings_of_node
+from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, list_signs, receive_ring
+from headrace.ring.layout import count_unread
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
+from headrace.ring.unread import name_of_ring, unread_rings
 from headrace.transport import local
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
@@ -40,7 +40,7 @@ from headrace.transport.role_names import RoleNames
 MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
 LAST_PUT_S = 1.0  # for a put that was under way when its ring was refused
-SIGNAL_S, FOREIGN_S = 0.2, 2.0  # between looks for each
+SIGNAL_S, UNREAD_S, FOREIGN_S = 0.2, 0.5, 2.0  # between looks for each
 EMPTIED_AT_ONCE_BYTES = 16 << 20
 
 Line = socket.socket | io.FileIO  # to a rank, which it breaks with: its connection, or its sign's pipe
@@ -71,8 +71,6 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
     try:
         real.run()
-        for *_, sign in () if service.feeder.is_outdated else find_held_rings(run, node):
-            end_holder(run, sign)  # the run has closed
     finally:
         service.close()
         real.close()
@@ -107,7 +105,6 @@ class FeederService:
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[Line, RingSource] = {}
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
-        self._held: list[tuple[mmap.mmap, str]] = []  # with their holders' signs, until the run is heard of
         self._unreadable: list[OtherVersion] = []  # until they are counted
         self._complain = ThrottledLog()
         self._notes, self._warmer = NoteTaker(run, node), Warmer(host, run.config)
@@ -115,14 +112,16 @@ class FeederService:
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.ring_memory = RingMemory.of(run.config, node_bytes())
         self.feeder.take_last_rings = self._take_last_rings
-        self.feeder.take_held_rings = self._take_held_rings
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
         self.feeder.report_endings(
             endings_of_node(run, node) + self._notes.inherited, self._notes.forget_endings
         )
-        forget_bytes(run, node)  # those rings went with its predecessor
+        self._unread = {
+            ring.name: ring for ring in unread_rings(run, node)
+        }  # until it has each, or never can
+        host.after(0, self._look_for_lost_rings)
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:
             self.feeder.follow(self._predecessor)
@@ -140,24 +139,27 @@ class FeederService:
                 self._collected[inode] = source, peer
                 self._admit(peer, source)
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
-        for inode, memory, sign in find_held_rings(self._run, self._node):
-            if inode in self._collected:
-                end_holder(self._run, sign)
-            else:
-                self._held.append((memory, sign))
 
-    def _take_held_rings(self) -> None:
-        held, self._held = self._held, []
-        for memory, sign in held:
-            end_holder(self._run, sign)
-            try:
-                reader = self._open(memory)
-                if not self.feeder.is_of_this_stream(reader.last_words):
-                    self.feeder.report_unreadable(reader.rank, count_in_any_version(memory))
-                elif not reader.was_left:
-                    self.outlets.hung_up(self._attach(memory))
-            except ValueError as error:
-                self._complain("a ring", str(error))
+    def _look_for_lost_rings(self) -> None:
+        """A note waits until its rank goes: one that /proc hides offers its ring only at its next call."""
+        if not self._unread or self._is_shut:
+            return
+        signs = list_signs(self._run, self._node)  # first: a rank may offer its ring just before it goes
+        for listener in self._listeners:
+            while self._accept(listener):
+                pass
+        for peer in list(self._unproved):
+            self._take_offer(peer)
+        lost = [self._unread.pop(ring.name) for ring in list(self._unread.values()) if ring.sign not in signs]
+        self._notes.forget_rings(ring.name for ring in lost if not ring.puts)
+        if counts := [count for ring in lost for count in ring.puts]:
+            self.feeder.report_counts(counts, partial(self._notes.forget_rings, [ring.name for ring in lost]))
+        self._host.after(UNREAD_S, self._look_for_lost_rings)
+
+    def _forget_note(self, rank: int, opened_ns: int) -> None:
+        """It has that ring now, counts its puts and bounds its memory."""
+        self._unread.pop(name := name_of_ring(rank, opened_ns), None)
+        self._notes.forget_rings([name])
 
     def look_for_foreign_ranks(self) -> None:
         """Until a rank of its own comes, since the user may be waiting for those ranks' samples."""
@@ -202,6 +204,7 @@ class FeederService:
             pass
 
     def _take_last_rings(self) -> None:
+        self._look_for_lost_rings()
         self._is_shut = True
         self._names.stop()
         for listener in self._listeners:
@@ -269,7 +272,9 @@ class FeederService:
         if alive:
             self.outlets.wake()
         else:
-            self._notes.forget_bytes()  # it is awake, and bounds those rings itself
+            self._forget_note(
+                source.reader.rank, source.reader.opened_ns
+            )  # it may have left one as it closed
             self.outlets.hung_up(source)
             self._hang_up(peer)
 
@@ -301,6 +306,7 @@ class FeederService:
             return RingReader(memory)
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
             self.outlets.report_start(Started(ring.rank, 0))
+            self._forget_note(ring.rank, ring.opened_ns)
             if ring.is_news:
                 self._unreadable.append(ring)
                 self._host.after(LAST_PUT_S, partial(self._count_unreadable, ring))
@@ -309,13 +315,16 @@ class FeederService:
     def _count_unreadable(self, ring: OtherVersion) -> None:
         if ring in self._unreadable:
             self._unreadable.remove(ring)
-            self.feeder.report_unreadable(ring.rank, count_in_any_version(ring.buffer))
+            counts = () if ring.was_taken else count_unread(ring.buffer)[1]  # its marks may lie elsewhere
+            if rows := [Unrecorded(ring.rank, *count[:4], 1, Reason.OTHER_RELEASE) for count in counts]:
+                self.feeder.report_counts(rows)
             ring.buffer = None
 
     def _attach(self, memory: mmap.mmap) -> RingSource:
         reader = self._open(memory)
         if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
             raise ValueError("its rank has hung up once already")
+        self._forget_note(reader.rank, reader.opened_ns)
         return self.outlets.attach(reader, partial(self._empty, memory, reader))
 
     def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:

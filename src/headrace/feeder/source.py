@@ -50,6 +50,7 @@ from headrace.ring.layout import (
     RelayedEntry,
     TallyEntry,
 )
+from headrace.ring.overruns import LIMIT_US
 from headrace.ring.reader import Place, RingReader
 
 ENTRIES_AT_ONCE = 256
@@ -74,6 +75,7 @@ class RingSource:
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.on_closed: Callable[[RankClosed], None] = lambda _: None
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
+        self._worked_ms = LIMIT_US / 1e3  # likewise, in processor time, which matters only beyond that
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
         self._windows = Windows(backlog, config, Holdout(config))
@@ -227,6 +229,10 @@ class RingSource:
                 self._note_block(blocked_ms, unexcused_ms := 0.0 if raw else blocked_ms)
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
                 self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
+        worked_ms, step = self.reader.most_work
+        if worked_ms > self._worked_ms and (last_chance or (step >= 0 and not self._event_buffer.full)):
+            self._worked_ms = worked_ms
+            self._event_buffer.write(Stalled(self.reader.rank, max(0, step), worked_ms, is_worked=True))
 
     def note_segment(self, segment: int, heard_at: float) -> None:
         if not self.reader.ending or heard_at < self.reader.last_active_at:

@@ -23,6 +23,7 @@ from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.ledger.source import Source
+from headrace.ring.endings import note_opening
 from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
@@ -136,6 +137,7 @@ def _serve(
     if hold is None:  # a launcher ends its own
         _exit_after_a_missed_close(run, index, world, keeper, last_close(run))
     _vouch_while_current(own, world, keeper)
+    _note_resumes(run, world, keeper)
     ask_to_be_spared(world, keeper.stays_for_a_reader)
     member.heed_witnesses(keeper.lacking_commit)
     member.start()
@@ -190,6 +192,17 @@ def _vouch_while_current(
         )
     else:
         world.after(MARK_LOOK_EVERY_S, lambda: _vouch_while_current(own, world, keeper, last))
+
+
+def _note_resumes(run: Run, world: RealHost, keeper: Keeper, noted: int = 0) -> None:
+    """For ranks that end before they have met a feeder: see ring/endings.py."""
+    if keeper.leader and (resumes := keeper.leader.commit_log.log_state.resumes) > noted:
+        world.in_thread(
+            lambda: note_opening(run.directory, 1 + resumes),
+            lambda _: _note_resumes(run, world, keeper, resumes),
+        )
+    else:
+        world.after(MARK_LOOK_EVERY_S, lambda: _note_resumes(run, world, keeper, noted))
 
 
 def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:

@@ -31,7 +31,7 @@ from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.trainers import LaunchedTrainers
-from headrace.ring.endings import bytes_left_behind
+from headrace.ring.unread import bytes_left_behind
 from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
 

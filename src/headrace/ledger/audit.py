@@ -28,7 +28,7 @@ def audit(facts: Facts, history: History, survey: Survey, overruns: list[Stalled
     """`overruns` are the blocks that ranks wrote down themselves: see ring/overruns.py."""
     summary = facts.summary
     checks: dict[str, list[Findings | Iterable[str]]] = {
-        "P1": [_long_blocks([*history.stalls, *overruns], survey), survey.unaccounted],
+        "P1": [_long_work([*history.stalls, *overruns]), survey.unaccounted],
         "P2": [
             history.flaws,
             _changed_batches(facts, history),
@@ -62,18 +62,29 @@ def _stalls(stalls: list[Stalled]) -> Iterator[BlockedStep]:
         yield BlockedStep(row.rank, row.step, row.blocked_ms, 0.0 if row.raw else row.blocked_ms)
 
 
-def _long_blocks(stalls: list[Stalled], survey: Survey) -> Iterator[str]:
-    """A step may have several blocks on record, each a lower bound."""
+def _long_work(stalls: list[Stalled]) -> Iterator[str]:
+    for (rank, step), worked_ms in _most_worked(stalls).items():
+        yield f"The simulation was blocked for {worked_ms:.0f} ms at rank {rank}, step {step}, in computing."
+
+
+def _most_worked(stalls: list[Stalled]) -> dict[tuple[int, int], float]:
+    """By rank and step, where that breaks P1."""
+    worked = sorted((row for row in stalls if row.is_worked), key=lambda row: row.blocked_ms)
+    return {(row.rank, row.step): row.blocked_ms for row in worked if not row.blocked_ms <= MAX_BLOCK_MS}
+
+
+def unproven(stalls: list[Stalled], survey: Survey) -> Iterator[str]:
+    """The kernel counts a freeze and a sleep alike, so such a step neither keeps P1 nor breaks it."""
     by_step: defaultdict[tuple[int, int], list[BlockedStep]] = defaultdict(list)
     for block in [*_stalls(stalls), *(block for _, block in sorted(survey.long_blocks))]:
-        if not block.raw_ms <= MAX_BLOCK_MS:
+        if not block.unexcused_ms <= MAX_BLOCK_MS:
             by_step[block.rank, block.step].append(block)
-    for (rank, step), long in by_step.items():
-        raw_ms, unexcused_ms = max(b.raw_ms for b in long), max(b.unexcused_ms for b in long)
-        if not unexcused_ms <= MAX_BLOCK_MS:
+    broken = _most_worked(stalls)
+    for (rank, step), long in by_step.items():  # each of a step's blocks is a lower bound
+        if (rank, step) not in broken:
             yield (
-                f"The simulation was blocked for {raw_ms:.0f} ms at rank {rank}, step {step}: "
-                f"{unexcused_ms:.0f} ms, less its freezes and waits for a core."
+                f"Rank {rank} spent {max(block.unexcused_ms for block in long):.0f} ms of step {step} in "
+                "Headrace's calls, less its waits for a core: a freeze or a block."
             )
 
 

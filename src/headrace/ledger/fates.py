@@ -236,8 +236,9 @@ class Fates:
         life = self._summary.incarnations.get((rank, incarnation))
         if life is None:
             return NOT_OFFERED if (rank, incarnation) in self._ended_before else OPEN
-        if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded.values()):
-            return DROPPED[Reason.RING_FULL]
+        for puts in life.unrecorded.values():
+            if puts.first_step <= step <= puts.last_step:
+                return DROPPED[Reason(puts.reason)]
         offered_from = min(life.tapped_at or 0, math.inf if life.missed_from is None else life.missed_from)
         if step < offered_from:
             return NOT_OFFERED

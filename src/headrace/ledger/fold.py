@@ -34,11 +34,12 @@ PACKED_CLAIM_BYTES = 8  # a little less than a claim takes in an event batch
 
 
 class CountedPuts(NamedTuple):
-    """A run of puts that a full ring could only count: see `records.Unrecorded`."""
+    """A run of puts of which only a count is known: see `records.Unrecorded`."""
 
     first_step: int
     last_step: int
     samples: int
+    reason: str = records.Reason.RING_FULL.value
 
 
 class Incarnation(Struct, array_like=True, gc=False):
@@ -54,6 +55,11 @@ class Incarnation(Struct, array_like=True, gc=False):
     @property
     def ending(self) -> str | None:
         return self.closed or self.noted
+
+    def forget_unread(self) -> None:
+        """A feeder has read all of its ring after all, so the rank's note (ring/unread.py) is out of date."""
+        unread = records.Reason.NO_FEEDER
+        self.unrecorded = {serial: puts for serial, puts in self.unrecorded.items() if puts.reason != unread}
 
 
 class BatchNumbers(Struct, array_like=True, gc=False):
@@ -134,6 +140,15 @@ class Summary(Struct):
 
     def describe(self, process: int) -> str:
         return f"{self.names.get(process, 'unknown')} ({process})"
+
+    def add_count(self, row: records.Unrecorded) -> None:
+        life = self.incarnations.setdefault((row.rank, row.incarnation), Incarnation(began_by=self.segment))
+        if row.serial not in life.unrecorded or row.samples > life.unrecorded[row.serial].samples:
+            life.unrecorded[row.serial] = CountedPuts(
+                row.first_step, row.last_step, row.samples, row.reason.value
+            )
+        if life.closed and row.reason is records.Reason.NO_FEEDER:
+            life.forget_unread()
 
     def add_traces(self, feeders: Mapping[int, str]) -> None:
         """Give them after the last segment. Until the run has ended, one that is not on record may yet be."""
@@ -345,7 +360,9 @@ class Fold:
             case records.RankOpened(rank, incarnation):
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation, how):
-                self._incarnation(rank, incarnation, writer).closed = how
+                life = self._incarnation(rank, incarnation, writer)
+                life.closed = how
+                life.forget_unread()
             case records.Ended(rank, incarnation, how):
                 # The writer is none of its feeders, so what they did not record keeps its open range.
                 unheard = Incarnation(began_by=known.segment)
@@ -366,10 +383,10 @@ class Fold:
                     known.unread_at[rank] = known.segment
             case records.Relayed():
                 self.events.relayed.append(row)
-            case records.Unrecorded(rank, incarnation, first, last, samples, serial):
-                life = self._incarnation(rank, incarnation, writer)
-                if serial not in life.unrecorded or samples > life.unrecorded[serial].samples:
-                    life.unrecorded[serial] = CountedPuts(first, last, samples)
+            case records.Unrecorded(rank, incarnation):
+                if row.reason is not records.Reason.NO_FEEDER:  # whose writer never had the ring
+                    self._incarnation(rank, incarnation, writer)
+                known.add_count(row)
             case records.Superseded(process):
                 if process not in known.superseded:
                     self._follow(process, writer)

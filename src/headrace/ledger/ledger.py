@@ -17,7 +17,7 @@ from headrace.core.settings.run import Run
 from headrace.core.stored import records
 from headrace.core.stored.archive import Archive
 from headrace.core.stored.records import Phase, Reason
-from headrace.ledger.audit import Violation, audit, longest_block_ms
+from headrace.ledger.audit import Violation, audit, longest_block_ms, unproven
 from headrace.ledger.facts import EVERY, Facts
 from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange
 from headrace.ledger.history import CommitInfo, HeldOutLoss, History, NamedScore, VersionInfo
@@ -48,6 +48,7 @@ class UnrecordedSteps(NamedTuple):
     first_step: int
     last_step: int
     samples: int
+    reason: str = Reason.RING_FULL.value
 
 
 Part = Literal["model", "ema", "optimizer", "scheduler", "outside"]  # of a checkpoint
@@ -74,6 +75,7 @@ class Ledger:
         down: bool = False,
         traces: Mapping[int, str] | None = None,
         notes: Iterable[records.Started] = (),
+        unread: Iterable[records.Unrecorded] = (),
         archive: Archive | None = None,
         only_rank: int | None = None,
     ) -> None:
@@ -100,6 +102,8 @@ class Ledger:
         self._noted = {(note.rank, note.incarnation) for note in notes}
         if self.closed or self.crashed:  # until then, a feeder may yet take those ranks
             self.summary.started.update(self._noted)
+            for count in unread:
+                self.summary.add_count(count)
             if (None, 0) in self._noted:
                 self.summary.met_unnamed_starts.add(0)  # a note does not name its node
         self.is_ensemble = config.simulation.ranks_per_member > 0
@@ -143,6 +147,7 @@ class Ledger:
             down=source.crashed,
             traces=traces,
             notes=source.notes(),
+            unread=source.unread_puts(),
             archive=archive,
             only_rank=only_rank,
         )
@@ -212,7 +217,7 @@ class Ledger:
         """The counts that `status` has as `samples`, with `open` and `unaccounted`."""
         states, dropped = self._survey.states, self._survey.dropped.copy()
         for steps in self.unrecorded():
-            dropped[Reason.RING_FULL.value] += steps.samples
+            dropped[steps.reason] += steps.samples
         return {
             "offered": states.total() + dropped.total(),
             "staged": self._survey.staged,
@@ -221,12 +226,12 @@ class Ledger:
         }
 
     def unrecorded(self) -> list[UnrecordedSteps]:
-        """`(rank, incarnation, first_step, last_step, samples)` for puts that a full ring could only count.
+        """`(rank, incarnation, first_step, last_step, samples, reason)` for puts that were only counted.
 
-        They have no entry in `lots()`, and are dropped as `ring_full`.
+        They have no entry in `lots()`, and are dropped as `ring_full`, `no_feeder` or `other_release`.
         """
         return sorted(
-            UnrecordedSteps(rank, incarnation, puts.first_step, puts.last_step, puts.samples)
+            UnrecordedSteps(rank, incarnation, *puts)
             for (rank, incarnation), life in self.summary.incarnations.items()
             for puts in life.unrecorded.values()
         )
@@ -299,7 +304,7 @@ class Ledger:
         return skips(self.summary, self.history.relayed, self.open_ranges())
 
     def max_block_ms(self, raw: bool = True) -> float:
-        """The longest that a step blocked a rank. If not `raw`, less its freezes and waits for a core."""
+        """The longest that a step blocked a rank. If not `raw`, less its waits for a core."""
         return longest_block_ms([*self.history.stalls, *self._overruns], self._survey, raw)
 
     def used_by_lot(self) -> dict[PutId, int]:
@@ -354,7 +359,10 @@ class Ledger:
         return list(self.history.trainer_events)
 
     def audit(self) -> list[Violation]:
-        """The ways in which the records break the guarantees. It is empty if there is none."""
+        """The ways in which the records break the guarantees. It is empty if there is none.
+
+        The run has passed only if `unproven()` is empty too.
+        """
         violations = audit(self._facts, self.history, self._survey, self._overruns)
         if self.summary.commit:
             committed = self.committed
@@ -364,6 +372,10 @@ class Ledger:
             except HeadraceError as error:
                 violations.append(Violation("P4", str(error)))
         return sorted(violations, key=lambda violation: violation.promise)
+
+    def unproven(self) -> list[str]:
+        """A sentence for each step that took over 500 ms, in which its rank was either frozen or blocked."""
+        return list(unproven([*self.history.stalls, *self._overruns], self._survey))
 
     def state_dict(self, part: Part = "model") -> dict[str, Any]:
         """The latest checkpoint's weights and buffers, for `model.load_state_dict`. It needs PyTorch.

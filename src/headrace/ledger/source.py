@@ -32,6 +32,7 @@ from headrace.core.stored.records import (
     Segment,
     Stalled,
     Started,
+    Unrecorded,
     Version,
     previous_in_start,
     previous_segment,
@@ -39,6 +40,7 @@ from headrace.core.stored.records import (
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
+from headrace.ring.unread import puts_of_closed_ranks
 from headrace.storage.copies import is_in_doubt, outdated_copies
 from headrace.storage.identity import (
     check_directories,
@@ -356,6 +358,9 @@ class Source:
 
     def notes(self) -> list[Started]:
         return all_notes(self._run.directory)
+
+    def unread_puts(self) -> list[Unrecorded]:
+        return puts_of_closed_ranks(self._run.directory)
 
     def ended_before(self) -> Endings:
         return ended_before(self._run.directory)

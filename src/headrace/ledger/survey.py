@@ -65,7 +65,7 @@ class BlockedStep(NamedTuple):
     rank: int
     step: int
     raw_ms: float
-    unexcused_ms: float  # less its freezes and waits for a core
+    unexcused_ms: float  # less its waits for a core
 
 
 class Findings:

@@ -5,16 +5,15 @@ import resource
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
 from headrace.producer.order import MARGIN, PLACES, Order, Series, Ticket
-from headrace.producer.witness import GRACE_S, Witness
 
 BRIEF_S = 1e-3
 MOST_READINGS = 3
+GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock in the kernel
 
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
@@ -31,46 +30,56 @@ HELD_PUTS = 16
 FAILED_PART, TRUST_KEPT, TRUST_GAINED, LEAST_TRUST = 0.1, 0.6, 0.01, 0.25
 
 
-def work_done() -> tuple[float, int]:
-    """The processor time of all threads, since any may hold the interpreter, and this one's major faults."""
-    return time.process_time(), resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+def work_done() -> tuple[float, float, int]:
+    """The processor time of all threads, since any may hold the interpreter; this one's; its major faults."""
+    return time.process_time(), time.thread_time(), resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
 
 
 class Stopwatch:
-    """Times a rank's calls, and says how much of that P1 excuses: waits for a core, and freezes.
+    """Times a rank's calls, for the audit and for the deadline.
 
-    The kernel counts the waits. It does not tell a freeze from a sleep, so we go by what the call was doing.
-    Most of a put only computes. If time passes there in which the process did not run, wait for a core or
-    read a page from a disk, it was frozen. Whatever could sleep must be `watched`, or call `may_sleep`.
+    The audit gets only what the kernel counts: `waited_s` for a core, and `idle_s`, in which the thread
+    neither ran nor waited for one. That is a freeze or a sleep, and the kernel does not say which.
+
+    The deadline excuses the waits, and also idle time in code that only computes. A freeze there would cost
+    the step its samples, and later steps their plans. Code that could sleep must call `may_sleep`.
 
     The counts take system calls, so they are read about once a millisecond. Whatever is in doubt is not
-    excused: the time since the last reading, and the first GRACE_S of each freeze.
+    excused: the time since the last reading, and the first GRACE_S of each idle spell.
     """
 
     def __init__(
         self,
         now: Callable[[], float],
         waits_s: Callable[[], float] | None = None,
-        work: Callable[[], tuple[float, int]] | None = None,
+        work: Callable[[], tuple[float, float, int]] | None = None,
     ) -> None:
-        """With no `waits_s`, nothing is excused, and with no `work`, no freeze."""
+        """With no `waits_s`, nothing is excused, and with no `work`, no time is idle."""
         self._now, self._waits_s, self._work = now, waits_s, work
         self.since = self._read_at = self._judged_to = -math.inf
-        self._waited_s, self._worked_s, self._faults, self._thread = math.nan, 0.0, 0, 0
-        self._excused_s = 0.0  # in this lap
-        self._may_sleep = self._is_watched = False
-        self._witness = Witness()
+        self.waited_s = self.idle_s = 0.0  # in the present step's laps
+        self._waits_read_s = math.nan
+        self._work_read = (0.0, 0.0, 0)
+        self._thread = 0
+        self._excused_s = self._lap_waited_s = self._lap_idle_s = 0.0  # in this lap
+        self._may_sleep = False
 
     def start(self) -> float:
         self.since = self._judged_to = self._now()
-        self._excused_s, self._may_sleep = 0.0, False
+        self._excused_s = self._lap_waited_s = self._lap_idle_s = 0.0
+        self._may_sleep = False
         if self.since - self._read_at > BRIEF_S or self._thread != threading.get_ident():
             self._read(self.since)
             # A wait that began before this reading is in no difference of two. But a reading is no work.
             if self._work and (now := self._now()) - self.since > GRACE_S:
-                self._excused_s, self._judged_to = now - self.since - GRACE_S, now
+                self._lap_idle_s, self._judged_to = now - self.since, now
+                self._excused_s = self._lap_idle_s - GRACE_S
                 self._read(now)
         return self.since
+
+    def next_step(self) -> None:
+        """The lap that is under way is its first."""
+        self.waited_s = self.idle_s = 0.0
 
     def own_now(self) -> float:
         """For deadlines: the time, less what has been excused in this lap."""
@@ -79,40 +88,28 @@ class Stopwatch:
             now = self._judge(now)
         return now - self._excused_s
 
-    @contextmanager
-    def watched(self) -> Iterator[None]:
-        """For calls on files and sockets. Only what the witness bears out is taken for a freeze."""
-        self.own_now()
-        try:
-            self._is_watched = True
-            self._witness.begin()
-            yield
-            self.own_now()
-        finally:
-            self._is_watched = False
-            self._witness.end()
-
     def may_sleep(self, may: bool = True) -> None:
-        """For code that could keep the interpreter as it sleeps, and so would stop a witness too.
-
-        No time is taken for a freeze, up to the end of the lap.
-        """
+        """Idle time counts towards the deadline, up to the end of the lap."""
         if self._work and may != self._may_sleep:
             self.own_now()
             self._may_sleep = may
 
     def lap(self) -> tuple[float, float]:
-        """The seconds since the start or the last lap, and how many of them are excused."""
+        """The seconds since the start or the last lap, and how many of them the deadline excuses."""
         now = self._now()
         if self._waits_s and now - self._read_at > BRIEF_S:
             now = self._judge(now)
+        if self._lap_waited_s or self._lap_idle_s:
+            self.waited_s += self._lap_waited_s
+            self.idle_s += self._lap_idle_s
+            self._lap_waited_s = self._lap_idle_s = 0.0
         lap = now - self.since, self._excused_s
         self.since, self._excused_s, self._may_sleep = now, 0.0, False
         return lap
 
     def _judge(self, now: float) -> float:
-        """Works out what is excused since the last reading. Returns the time after that."""
-        waited_s, worked_s, faults = self._waited_s, self._worked_s, self._faults
+        """Divides the time since the last reading. Returns the time after that."""
+        waited_s, (process_s, thread_s, faults) = self._waits_read_s, self._work_read
         in_doubt_s = self._judged_to - self._read_at
         # The thread may lose its core just after the count, so a reading that took long is repeated.
         for _ in range(MOST_READINGS):
@@ -121,23 +118,24 @@ class Stopwatch:
             if now - self._read_at <= BRIEF_S:
                 break
         elapsed_s, self._judged_to = now - self._judged_to, now
-        waits_s = self._waited_s - waited_s
+        waits_s = self._waits_read_s - waited_s
         # To compare a NaN would kill a simulation that traps invalid operations.
         waits_s = 0.0 if math.isnan(waits_s) else max(0.0, waits_s)
-        excused_s = max(0.0, waits_s - in_doubt_s)
-        frozen_s = max(0.0, elapsed_s - waits_s - (self._worked_s - worked_s) - GRACE_S)
-        if self._is_watched:
-            frozen_s = min(frozen_s, self._witness.take_frozen_s())
-        if self._work and not self._may_sleep and self._faults == faults:
-            excused_s += frozen_s
-        self._excused_s += min(excused_s, elapsed_s)
+        excused_s = min(max(0.0, waits_s - in_doubt_s), elapsed_s)
+        self._lap_waited_s += excused_s
+        if self._work:
+            process_now_s, thread_now_s, faults_now = self._work_read
+            self._lap_idle_s += max(0.0, elapsed_s - excused_s - (thread_now_s - thread_s))
+            if not self._may_sleep and faults_now == faults:
+                excused_s += max(0.0, elapsed_s - waits_s - (process_now_s - process_s) - GRACE_S)
+        self._excused_s += excused_s
         return now
 
     def _read(self, now: float) -> None:
         if self._waits_s:
-            self._read_at, self._waited_s, self._thread = now, self._waits_s(), threading.get_ident()
+            self._read_at, self._waits_read_s, self._thread = now, self._waits_s(), threading.get_ident()
         if self._work:
-            self._worked_s, self._faults = self._work()
+            self._work_read = self._work()
 
 
 @dataclass

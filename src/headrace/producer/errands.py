@@ -37,11 +37,16 @@ def start_thread(start: Callable[[], object]) -> bool:
     return True
 
 
-def start_errand(work: Callable[[], object]) -> None:
+def try_errand(work: Callable[[], object]) -> bool:
+    """Returns whether it has found a thread."""
     thread = threading.Thread(target=work, name="headrace-note", daemon=True)
-    if start_thread(thread.start):
+    if has_thread := start_thread(thread.start):
         _threads.append(weakref.ref(thread, _threads.remove))
-    else:
+    return has_thread
+
+
+def start_errand(work: Callable[[], object]) -> None:
+    if not try_errand(work):
         work()
 
 
@@ -50,6 +55,33 @@ def await_errands(most_s: float = ERRAND_S) -> None:
     for reference in _threads.copy():
         if thread := reference():
             thread.join(max(0.0, give_up_at - time.monotonic()))
+
+
+class KeptNote:
+    """A note that is written over and over. Errands take turns, and each writes the latest text."""
+
+    def __init__(self, write: Callable[[bytes], None]) -> None:
+        self._write = write
+        self._turn = threading.RLock()
+        self._is_due = False  # an errand waits for its turn
+        self.text = b""
+
+    def set(self, text: bytes, is_last: bool = False) -> bool:
+        """Returns whether it has begun an errand. Only the last is run here if there is no thread for it."""
+        self.text = text
+        if self._is_due:
+            return False
+        self._is_due = True
+        if not try_errand(self._work):
+            self._is_due = False
+            if is_last:
+                self._work()
+        return True
+
+    def _work(self) -> None:
+        with self._turn:
+            self._is_due = False
+            self._write(self.text)
 
 
 atexit.register(await_errands, AT_EXIT_S)

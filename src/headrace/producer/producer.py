@@ -21,15 +21,14 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
 from headrace.producer.budget import Stopwatch, work_done
-from headrace.producer.errands import ERRAND_S, await_errands, start_errand
+from headrace.producer.errands import ERRAND_S, KeptNote, await_errands, start_errand, start_thread
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.producer.share import RingShare
 from headrace.ring import declaration
-from headrace.ring.endings import leave_bytes, leave_ending
+from headrace.ring.endings import leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
-from headrace.ring.holder import Holder
 from headrace.ring.layout import (
     CLOSED_NS,
     MAX_RELAYED,
@@ -45,6 +44,7 @@ from headrace.ring.layout import (
 )
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import LIMIT_US, note_overrun
+from headrace.ring.unread import describe_ring, folder_of_node, name_of_ring, write_note
 from headrace.transport.machine import RAM_BYTES, address_space_left, core_waits_s, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
@@ -54,9 +54,13 @@ RETRY_S = 0.01
 # A close waits so long for its feeder, even past the deadline, since it must leave a note otherwise. But it
 # waits for neither once the step has taken LAST_ANSWER_S.
 ANSWER_S, LAST_ANSWER_S = 0.04, 0.47
+LATE_FEEDER_S = 5.0  # from the opening. For so long, a closed ring that no feeder has had is still offered.
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
+_lingering: dict[
+    "Producer", int
+] = {}  # the closed ones that still offer their rings, with the bytes of those
 
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
@@ -106,8 +110,8 @@ class Producer:
     ) -> None:
         self._stopwatch = Stopwatch(time.monotonic, core_waits_s, work_done)
         self._stopwatch.start()
-        with self._stopwatch.watched():
-            self._open(run, rank, node, member)
+        self._stopwatch.may_sleep()
+        self._open(run, rank, node, member)
         self._rank.spend()
 
     def _open(
@@ -140,7 +144,6 @@ class Producer:
                 f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
             ) from None
         self._doorbell = doorbell = Doorbell(opened, node, fd)
-        self._holder = Holder(doorbell, start_errand)
         self._lock = lock = threading.RLock()
         self._busy = False
 
@@ -151,7 +154,7 @@ class Producer:
                 finally:
                     lock.release()
 
-        share = RingShare(opened, node, doorbell, geometry.attached_at)
+        self._share = share = RingShare(opened, node, doorbell, geometry.attached_at)
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
         self._rank = Rank(
             opened.config, rank, self._memory, geometry, self._stopwatch, Random(), remind, share.most_bytes
@@ -159,7 +162,9 @@ class Producer:
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._rank.writer.note_start(start)
         self._leave_ending = partial(leave_ending, opened, node)
-        self._leave_bytes = partial(leave_bytes, opened, node)
+        name = name_of_ring(rank, self._rank.writer.last_words.opened_ns)
+        self._note = KeptNote(partial(write_note, folder_of_node(opened, node).absolute() / name))
+        self._note_waits = (0, 0.0)  # a step, and how long its puts have waited for that note
         self._refusal = ""
         self._last_serial = 0  # that it had published as it closed
         self._footprint = Footprint()
@@ -169,8 +174,7 @@ class Producer:
             start_errand(partial(leave_note, opened, node, rank, self._rank.incarnation))
         if doorbell.is_connected:
             start_errand(share.read_notes)
-        else:
-            share.count_held_rings()
+        share.show()
         await_errands()
 
     @property
@@ -208,6 +212,7 @@ class Producer:
         except (OSError, ValueError) as error:
             raise_if_a_handlers(error)
             writer.data[:nbytes:PAGE_BYTES] |= 0
+        self._share.show()
 
     @_alone
     def declare(
@@ -312,10 +317,11 @@ class Producer:
 
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
-            if self._doorbell.ring(self._stopwatch.watched):
-                self._holder.dismiss()
-            elif not self._rank.writer.stopped and self._holder.start(is_closing=False):
-                await_errands(min(ERRAND_S, self._rank.budget.left_s))
+            self._share.show()
+            if not (self._doorbell.ring() and self._rank.writer.is_taken):
+                self._note_unread_puts()
+            elif self._note.text:
+                self._note.set(b"")
         writer = self._rank.writer
         self._footprint.note(
             self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
@@ -325,6 +331,19 @@ class Producer:
             with tolerating(OSError):  # memory that is locked stays, as the simulation asked
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         return self._rank.spend()
+
+    def _note_unread_puts(self) -> None:
+        """The rank may be killed once this put returns. So a step waits for the note, though only briefly."""
+        if self._rank.writer.stopped or self._refusal or not self._note.set(self._describe_ring()):
+            return
+        step, began = self._rank.step or 0, time.monotonic()
+        waited_s = self._note_waits[1] if self._note_waits[0] == step else 0.0
+        await_errands(min(ERRAND_S - waited_s, self._rank.budget.left_s / 8))
+        self._note_waits = step, waited_s + time.monotonic() - began
+
+    def _describe_ring(self) -> bytes:
+        nbytes = self._doorbell.resident_bytes if self._doorbell.is_connected else 0
+        return describe_ring(self._memory, self._rank.writer.last_words, nbytes, self._doorbell.sign)
 
     @_alone
     def relayed(self, stream: int, number: int, step: int | None) -> None:
@@ -367,37 +386,53 @@ class Producer:
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
             last_wait_at = began + LAST_ANSWER_S - self._rank.budget.spent_s
             answer_by = min(began + ANSWER_S, last_wait_at)
-            with self._stopwatch.watched():
-                has_feeder = self._doorbell.ring()
-                # The note comes before the last offer, so a feeder that starts now gets one or the other.
-                if not self._doorbell.is_answered(answer_by) and not writer.refused:
-                    start_errand(partial(self._leave_ending, writer.last_words))
-                    if has_feeder:
-                        start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
-                    elif self._rank.step is not None and not writer.stopped:
-                        self._holder.start(is_closing=True)
-                    await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
-            while not self._doorbell.ring(self._stopwatch.watched) and time.monotonic() < give_up_at:
-                time.sleep(RETRY_S)  # so short a nap is never taken for a freeze
-            if self._doorbell.is_connected:
-                self._holder.dismiss()
+            self._doorbell.ring()
+            # The notes come before the last offer, so a feeder that starts now gets one or the other.
+            if not self._doorbell.is_answered(answer_by) and not writer.refused:
+                start_errand(partial(self._leave_ending, writer.last_words))
+                if self._doorbell.is_connected or (self._rank.step is not None and not writer.stopped):
+                    self._note.set(self._describe_ring(), is_last=True)
+                await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
+            while not (has_feeder := self._doorbell.ring()) and time.monotonic() < give_up_at:
+                time.sleep(RETRY_S)
             self._rank.spend()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
-            with self._stopwatch.watched():
-                if self._busy and not self._refusal:
-                    self._doorbell.let_go_of_header(self._memory)
-                self._disown("This Producer is closed: put before closing it, or open a new one.")
+            if self._busy and not self._refusal:
+                self._doorbell.let_go_of_header(self._memory)
+            is_unread = not (has_feeder or writer.is_taken or self._refusal) and self._rank.step is not None
+            lingers = is_unread and how != "aborted" and self._linger()
+            self._disown("This Producer is closed: put before closing it, or open a new one.", lingers)
             self._rank.spend()
-            step, unexcused_us = writer.longest_unexcused
-            if unexcused_us > LIMIT_US:
-                start_errand(partial(note_overrun, self._directory, self._rank.rank, step, unexcused_us))
-                await_errands()
+            for is_worked in False, True:
+                step, us = writer.longest_block(is_worked)
+                if us > LIMIT_US:
+                    start_errand(partial(note_overrun, self._directory, self._rank.rank, step, us, is_worked))
+                    await_errands()
 
-    def _disown(self, refusal: str) -> None:
+    def _linger(self) -> bool:
+        """A short simulation may end before a feeder that was started with it is up. So a thread goes on
+        offering its ring, and the process's exit waits for that. Returns whether there is such a thread."""
+        give_up_at = self._rank.writer.last_words.opened_ns / 1e9 + LATE_FEEDER_S
+        if time.monotonic() > give_up_at or sum(_lingering.copy().values()) > self._rank.writer.most_bytes:
+            return False
+
+        def offer() -> None:
+            while self in _lingering:
+                time.sleep(RETRY_S)
+                with self._lock:
+                    if self._doorbell.ring() or time.monotonic() > give_up_at:
+                        self._disown(self._refusal)
+
+        _lingering[self] = self._doorbell.resident_bytes
+        return start_thread(threading.Thread(target=offer, name="headrace-offer", daemon=False).start)
+
+    def _disown(self, refusal: str, lingers: bool = False) -> None:
         self._refusal = refusal
-        self._holder.close()  # first, so that a feeder that starts just now finds one sign or the other
-        self._doorbell.close()
-        _open_producers.discard(self)
+        self._share.close()
+        if not lingers:
+            self._doorbell.close()
+            _open_producers.discard(self)
+            _lingering.pop(self, None)
 
     def _check_open(self) -> None:
         if self._refusal:

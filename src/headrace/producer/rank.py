@@ -205,6 +205,8 @@ class Rank:
             self.incarnation = new_id(self._random)
             self._space.rewind()
         is_first = step != self.step
+        if is_first and self.step is not None:
+            self._stopwatch.next_step()
         self.step, self.budget = step, budget
         if is_first:
             self._crowds.end_step(self._earlier, budget.unheld_share)
@@ -284,7 +286,7 @@ class Rank:
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
             known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-            budget.excused_s * 1e3, put.first, odds, box,
+            self._stopwatch.waited_s * 1e3, put.first, odds, box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
@@ -352,7 +354,7 @@ class Rank:
             entry = writer.publish_put(PutEntry(
                 self.incarnation, step, samples, wanted, 0, ring.CUT_REASONS.index(cut), nbytes,
                 known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-                budget.excused_s * 1e3, put.first, 1.0, box,
+                self._stopwatch.waited_s * 1e3, put.first, 1.0, box,
             ), ())  # fmt: skip
         else:
             writer.tally(step, samples, _id_kinds(kind, cutting, samples))
@@ -461,7 +463,8 @@ class Rank:
         budget, (elapsed_s, excused_s) = self.budget, self._stopwatch.lap()
         budget.spent_s += elapsed_s - excused_s
         budget.excused_s += excused_s
-        self.writer.note_blocked(budget.spent_s + budget.excused_s, budget.excused_s, self.step)
+        watch = self._stopwatch
+        self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
         return elapsed_s - excused_s
 
     def close(self, how: Ending) -> None:

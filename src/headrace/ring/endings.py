@@ -4,7 +4,8 @@ How it ended is written in its ring, which goes with the rank and its feeder. Wi
 wait for that rank for ever. A feeder that does answer writes the note itself. The node's next feeder reports
 the notes, and whichever gets them into the ledger removes them.
 
-The rank also notes its ring's size, as a paused feeder keeps that memory from later starts and members.
+An ending from before a resume must not end the new stream, so a note has the run's *opening*: 1 at first, and
+one more at each resume. A ring has it from its feeder. If it never had one, the rank reads the leader's file.
 
 While the run's file system is slow, a feeder keeps a *spare* note in the node's memory, for its successor.
 
@@ -25,11 +26,11 @@ from headrace.core.samples import MAX_COUNT
 from headrace.core.settings.run import Run
 from headrace.ring import layout as ring
 from headrace.ring.layout import ENDINGS, Ending
-from headrace.ring.notes import MOST_BYTES, append_line, notes_path
+from headrace.ring.notes import MOST_BYTES, append_line, notes_path, read_note
 
 SPARES = Path("/dev/shm")
-_LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 8 + rb"(\S*) \.$", re.MULTILINE)
-_BYTES = re.compile(rb"^(\d{1,15}) \.$", re.MULTILINE)
+_LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 8 + rb"(\S*) (?:(\d{1,19}) )?\.$", re.MULTILINE)
+_OPENING = "logs/opening"
 
 
 class LastWords(NamedTuple):
@@ -43,6 +44,7 @@ class LastWords(NamedTuple):
     opened_ns: int
     closed_ns: int
     start: int
+    closed_in: int = 0  # the opening in the leader's file as the rank closed, or 0
 
     @classmethod
     def of(cls, header: Words[int]) -> "LastWords":
@@ -54,7 +56,16 @@ class LastWords(NamedTuple):
         return ENDINGS[self.closed]
 
 
+def note_opening(directory: Path, opening: int) -> None:
+    """For the leader."""
+    with suppress(OSError):
+        (directory / _OPENING).parent.mkdir(0o700, exist_ok=True)
+        (directory / _OPENING).write_bytes(b"%d" % opening)
+
+
 def leave_ending(run: Run, node: str | None, words: LastWords) -> None:
+    if not words.opening and (opening := read_note(run.directory / _OPENING)[:18]).isdigit():
+        words = words._replace(closed_in=int(opening))
     append_line(_path(run, node), _as_line(words))
 
 
@@ -90,18 +101,20 @@ def _open_spares(run: Run, node: str | None, flags: int = 0) -> io.FileIO:
 
 
 def _as_line(words: LastWords) -> bytes:
-    return b"%d %d %d %d %d %d %d %d %s ." % (*words, _boot())
+    return b"%d %d %d %d %d %d %d %d %s %d ." % (*words[:-1], _boot(), words.closed_in)
 
 
 def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
     """Each with whether its times are by the node's present clock, which starts afresh with the machine."""
-    return _parse(_read(_path(run, node)))
+    return _parse(read_note(_path(run, node)))
 
 
 def _parse(text: bytes) -> list[tuple[LastWords, bool]]:
     lines = _LINE.findall(text)
     boot = _boot() if lines else b""
-    notes = [(LastWords(*map(int, line[:-1])), line[-1] == boot != b"") for line in lines]
+    notes = [
+        (LastWords._make(map(int, [*words, last or 0])), its == boot != b"") for *words, its, last in lines
+    ]
     return [note for note in notes if _is_sensible(note[0])]
 
 
@@ -115,35 +128,13 @@ def forget_endings(run: Run, node: str | None) -> None:
         _path(run, node).unlink()
 
 
-def leave_bytes(run: Run, node: str | None, nbytes: int) -> None:
-    append_line(_path(run, node, ".left"), b"%d ." % nbytes)
-
-
-def bytes_left_behind(run: Run, node: str | None) -> int:
-    """In the rings of ranks that have closed since the node's feeder last saw one go."""
-    return sum(map(int, _BYTES.findall(_read(_path(run, node, ".left")))))
-
-
-def forget_bytes(run: Run, node: str | None) -> None:
-    with suppress(OSError):
-        _path(run, node, ".left").unlink()
-
-
-def _read(path: Path) -> bytes:
-    try:
-        with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
-            return file.read(2 * MOST_BYTES) or b""
-    except OSError:
-        return b""
-
-
 def _is_sensible(words: LastWords) -> bool:
     in_range = words.rank <= MAX_COUNT and words.start <= ring.MAX_START and max(words) <= 1 << 62
     return in_range and words.incarnation > 0 and words.closed in ENDINGS
 
 
-def _path(run: Run, node: str | None, suffix: str = ".ends") -> Path:
-    return notes_path(run, node).with_suffix(suffix)
+def _path(run: Run, node: str | None) -> Path:
+    return notes_path(run, node).with_suffix(".ends")
 
 
 def _boot() -> bytes:

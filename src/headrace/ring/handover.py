@@ -8,6 +8,9 @@ A feeder that starts later would get the offer only at the rank's next call, whi
 So the rank also puts up a sign: a socket whose name says which of its descriptors the ring is, and which is a
 pipe that breaks when the rank goes. The feeder opens both through /proc.
 
+A rank that no launcher has counted also shows a gauge: a socket whose name says what memory its ring takes.
+Whoever can reach the feeder can read that name, even from a container that hides other processes.
+
 Nothing can be sent to a rank, since closing it unread could block: see transport/local.py.
 """
 
@@ -26,7 +29,7 @@ import socket
 import struct
 import termios
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -40,7 +43,6 @@ NAP_S = 0.001
 UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
 HUGE_PAGE_BYTES = 2 << 20
 MAP_FIXED = 0x10
-RUNNING, HELD = "-", "="  # before the text of a rank's sign, and of a holder's (holder.py)
 
 _libc = ctypes.PyDLL(None)  # its calls keep the interpreter lock, which a busy thread would keep for 5 ms
 
@@ -77,8 +79,49 @@ class Sign:
             held.enter_context(io.FileIO(writing, "w"))
             place = f"{os.getpid()}-{ring_fd}-{writing}"
             self.text = f"{place}-{_proof(token, place)}"
-            held.enter_context(socket.socket(socket.AF_UNIX)).bind(address + RUNNING + self.text)
+            held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"{address}-{self.text}")
             self.close = held.pop_all().close
+
+
+class Gauge:
+    """Shows the node's other ranks what a ring takes. Nobody can call it, as it does not listen."""
+
+    def __init__(self, run: Run, node: str | None) -> None:
+        self._address, self._key = socket_address(run, node), _ring_key(run)
+        self._socket: socket.socket | None = None
+        self._shown = -1
+
+    def show(self, nbytes: int) -> None:
+        """It is rounded up to whole MiB."""
+        if (mib := -(-nbytes >> 20)) == self._shown:
+            return
+        with tolerating(OSError), contextlib.ExitStack() as held:
+            new = held.enter_context(socket.socket(socket.AF_UNIX))
+            new.bind(f"{self._address}+{mib}-{self._proof(os.fstat(new.fileno()).st_ino, mib)}")
+            held.pop_all()
+            self.close()
+            self._socket, self._shown = new, mib
+
+    def others(self, most_s: float) -> tuple[list[int], bool]:
+        """Their bytes, as far as they are found in so much processor time, and whether that is all."""
+        listing, are_all = _list_sockets(most_s)
+        own = os.fstat(self._socket.fileno()).st_ino if self._socket else 0
+        # Only a whole row counts. A stranger's name can hold a newline, but is too short to hold all that.
+        name = rf"@{self._address[1:]}\+(\d{{1,9}})-(\w{{32}})\n"
+        rows = re.findall(rf"(?m)^\w+:(?: \w+){{5}} +(\d+) {name}".encode(), listing)
+        return [
+            int(mib) << 20
+            for inode, mib, proof in rows
+            if int(inode) != own and hmac.compare_digest(proof, self._proof(int(inode), int(mib)).encode())
+        ], are_all
+
+    def close(self) -> None:
+        old, self._socket = self._socket, None
+        if old:
+            old.close()
+
+    def _proof(self, inode: int, mib: int) -> str:
+        return _proof(self._key, f"{inode}-{mib}")
 
 
 class Doorbell:
@@ -106,24 +149,9 @@ class Doorbell:
     def resident_bytes(self) -> int:
         return 512 * os.fstat(self._file.fileno()).st_blocks
 
-    @property
-    def ring_fd(self) -> int:
-        return self._file.fileno()
-
-    def holders_sign(self, place: str) -> str:
-        return f"{self._address}{HELD}{place}-{_proof(self._token, place)}"
-
-    def ring(
-        self, watched: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
-    ) -> bool:
-        """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now.
-
-        Whatever is more than sending a byte is `watched`, so that the audit would see it block.
-        """
-        if self._send_byte():
-            return True
-        with watched():
-            return not self._file.closed and self._offer()
+    def ring(self) -> bool:
+        """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now."""
+        return self._send_byte() or (not self._file.closed and self._offer())
 
     def is_answered(self, give_up_at: float) -> bool:
         """Whether a feeder has looked at the ring since this call began. It is the one call that waits.
@@ -221,16 +249,22 @@ def find_rings(run: Run, node: str | None) -> Iterator[tuple[io.FileIO, int, mma
 
     A rank that /proc hides, as in a container of its own, is passed over.
     """
-    for sign in list_signs(run, node, math.inf)[0]:
+    for sign in list_signs(run, node):
         with contextlib.suppress(OSError, ValueError):
             yield open_ring(run, sign)
 
 
-def list_signs(run: Run, node: str | None, most_s: float, whose: str = RUNNING) -> tuple[set[str], bool]:
-    """Those that are found in so much processor time, and whether that is all. Anybody can put one up."""
+def list_signs(run: Run, node: str | None) -> set[str]:
+    """Anybody can put one up."""
+    pattern = rf"@{socket_address(run, node)[1:]}-(\d+-\d+-\d+-[0-9a-f]+)\n"
+    return {sign.decode() for sign in re.findall(pattern.encode(), _list_sockets(math.inf)[0])}
+
+
+def _list_sockets(most_s: float) -> tuple[bytes, bool]:
+    """As much as is read in so much processor time, and whether that is all."""
     parts, part, nbytes, give_up_at = [], ctypes.create_string_buffer(1 << 16), 1, time.thread_time() + most_s
     if (fd := _libc.open(b"/proc/net/unix", os.O_RDONLY | os.O_CLOEXEC)) < 0:
-        return set(), False
+        return b"", False
     try:
         while (
             time.thread_time() < give_up_at
@@ -239,8 +273,7 @@ def list_signs(run: Run, node: str | None, most_s: float, whose: str = RUNNING) 
             parts.append(ctypes.string_at(part, nbytes))
     finally:
         _libc.close(fd)
-    pattern = rf"@{socket_address(run, node)[1:]}{whose}(\d+-\d+-\d+-[0-9a-f]+)\n"
-    return {sign.decode() for sign in re.findall(pattern.encode(), b"".join(parts))}, nbytes == 0
+    return b"".join(parts), nbytes == 0
 
 
 def count_foreign_ranks(run: Run, node: str | None) -> int:
@@ -253,18 +286,6 @@ def count_foreign_ranks(run: Run, node: str | None) -> int:
             with contextlib.suppress(OSError):  # it has gone
                 count += sign[1] not in names and os.stat(b"/proc/" + sign[2]).st_uid == os.geteuid()
     return count
-
-
-def signed_ring_bytes(run: Run, sign: str) -> int | None:
-    """The memory that a rank's ring takes. None if the sign is forged, or /proc hides the rank."""
-    pid, ring_fd, pipe_fd, proof = sign.split("-")
-    path = Path("/proc", pid, "fd", ring_fd)
-    with tolerating(OSError):
-        if os.readlink(path).startswith("/memfd:"):  # to look at any other file might block
-            file = path.stat()
-            if hmac.compare_digest(proof, _proof(_token(run, file), f"{pid}-{ring_fd}-{pipe_fd}")):
-                return 512 * file.st_blocks
-    return None
 
 
 def open_ring(run: Run, sign: str) -> tuple[io.FileIO, int, mmap.mmap]:
@@ -350,6 +371,9 @@ def _token(run: Run, ring_file: os.stat_result) -> bytes:
     With another seed the samples would get the wrong indices, and with another ranks_per_member they would
     pass for another member's.
     """
+    return hmac.digest(_ring_key(run), struct.pack("<Q", ring_file.st_ino), "sha256")
+
+
+def _ring_key(run: Run) -> bytes:
     size = run.config.simulation.ranks_per_member
-    key = run.key(f"ring/{run.config.run.seed}" + (f"/{size}" if size else ""))
-    return hmac.digest(key, struct.pack("<Q", ring_file.st_ino), "sha256")
+    return run.key(f"ring/{run.config.run.seed}" + (f"/{size}" if size else ""))

@@ -32,7 +32,7 @@ LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
 WARMED = 35  # the feeder's: the bytes of data that it touched before the first put
 TALLY_ID_KINDS = 36  # the rank's: as in TallyEntry
-LEFT = 37  # the feeder's: it has seen the rank go, and may since have emptied any of the data
+WORKED_US, WORKED_STEP = 37, 38  # the rank's: the most processor time that a step has taken
 ROOM = 39  # the rank's: the bytes of data that it would use just now
 UNOPENED = range(40, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
@@ -225,24 +225,41 @@ class Ring:
         return kind(*layout.unpack(body)) if self.get(slot, CHECK) == _check(body, serial) else None
 
 
-def count_in_any_version(buffer: Any) -> list[TallyEntry]:
-    """What was put in a ring that no feeder has read, by incarnation, from words that all versions share."""
+def count_unread(buffer: Any) -> tuple[int, list[TallyEntry]]:
+    """What was put and no feeder has read, by incarnation, after the serial at which that begins.
+
+    It uses only words that all versions share, so a feeder can count a ring that it cannot read.
+    """
     words = np.frombuffer(buffer, "<i8", len(buffer) // 8)
-    header = words[: PAGE_BYTES // 8].tolist()
-    table = words[len(header) + header[SLOTS] :][: SLOT_WORDS * min(max(0, header[SLOTS_USED]), MAX_SLOTS)]
-    parts = [[header[word] for word in (INCARNATION, TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES)]]
-    for slot in table[: len(table) - len(table) % SLOT_WORDS].reshape(-1, SLOT_WORDS).tolist():
-        kind = _TYPES.get(slot[TYPE]) if 0 < slot[SERIAL] <= header[PUBLISHED] else None
-        if kind is PutEntry:
-            parts.append([slot[BODY + word] for word in (0, 1, 1, 2)])
-        elif kind is TallyEntry:
-            parts.append(slot[BODY : BODY + 4])
-    counts: dict[int, TallyEntry] = {}
-    for life, first, last, samples in parts:
-        if life > 0 and 0 <= first <= last and 0 < samples < 1 << 46 and not header[FEEDER]:
-            _, earliest, latest, before, _ = counts.get(life) or TallyEntry(life, first, last, 0)
-            counts[life] = TallyEntry(life, min(first, earliest), max(last, latest), before + samples)
-    return list(counts.values())
+    header = words[: FEEDER + 1].tolist()
+    table = words[PAGE_BYTES // 8 + header[SLOTS] :][
+        : SLOT_WORDS * min(max(0, header[SLOTS_USED]), MAX_SLOTS)
+    ]
+    table = table[: len(table) - len(table) % SLOT_WORDS].reshape(-1, SLOT_WORDS)
+    serials, types = table[:, SERIAL], table[:, TYPE]
+    is_published = (serials > 0) & (serials <= header[PUBLISHED])
+    is_put, is_tally = (is_published & (types == _FORMATS[kind][0]) for kind in (PutEntry, TallyEntry))
+    since = 1
+    if header[FEEDER]:  # it read in order, and marked each put
+        unread = serials[is_put & (abs(table[:, RECORDED]) != serials) & (table[:, SETTLED] != serials)]
+        if not len(unread):
+            return 0, []
+        since = int(unread.min())
+    parts = np.concatenate([
+        table[:, BODY : BODY + 3][is_put & (serials >= since)][:, [0, 1, 1, 2]],
+        table[:, BODY : BODY + 4][is_tally & (serials >= since)],
+        [[header[word] for word in (INCARNATION, TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES)]],
+    ])  # fmt: skip
+    lives, first, last, samples = parts.T
+    parts = parts[(lives > 0) & (first >= 0) & (first <= last) & (samples > 0) & (samples < 1 << 46)]
+    lives, first, last, samples = parts[parts[:, 0].argsort()].T
+    starts = np.flatnonzero(np.diff(lives, prepend=0))
+    sums = (
+        np.minimum.reduceat(first, starts),
+        np.maximum.reduceat(last, starts),
+        np.add.reduceat(samples, starts),
+    )
+    return since, [TallyEntry(*count) for count in np.transpose([lives[starts], *sums]).tolist()]
 
 
 def _check(body: bytes, serial: int) -> int:

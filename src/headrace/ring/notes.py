@@ -36,6 +36,12 @@ def append_line(path: Path, line: bytes) -> None:
                 file.write(b"\n%s\n" % line)  # a full disk may have cut the last line short
 
 
+def read_note(path: Path) -> bytes:
+    with tolerating(OSError), io.FileIO(os.open(path, os.O_RDONLY | os.O_NONBLOCK)) as file:
+        return file.read(2 * MOST_BYTES) or b""
+    return b""
+
+
 def notes_of_node(run: Run, node: str | None) -> list[Started]:
     return list(_read(notes_path(run, node)))
 

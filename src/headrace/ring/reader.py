@@ -40,6 +40,9 @@ class OtherVersion(ValueError):
     def __init__(self, rank: int, buffer: Any, is_news: bool) -> None:
         super().__init__("it is not a ring of this version")
         self.rank, self.buffer, self.is_news = rank, buffer, is_news
+        header = atomics.integers(memoryview(buffer)[: ring.PAGE_BYTES])
+        self.opened_ns = header[ring.OPENED_NS]
+        self.was_taken = bool(header[ring.FEEDER])  # by a feeder of its own version
 
 
 class RingReader:
@@ -323,18 +326,15 @@ class RingReader:
         return self._header[us] / 1e3, self._header[step]
 
     @property
+    def most_work(self) -> tuple[float, int]:
+        """As `longest_block`, but in the processor time of the rank's thread."""
+        return self._header[ring.WORKED_US] / 1e3, self._header[ring.WORKED_STEP]
+
+    @property
     def is_unused(self) -> bool:
         """Its rank has not put, reserved or closed."""
         header = self._header
         return header[ring.PUBLISHED] <= 1 and not (header[ring.RESERVED] or header[ring.CLOSED])
-
-    @property
-    def was_left(self) -> bool:
-        """To an earlier feeder, so its data cannot be trusted."""
-        return bool(self._header[ring.LEFT])
-
-    def note_left(self) -> None:
-        self._header[ring.LEFT] = 1
 
     def note_warmed(self, nbytes: int) -> None:
         self._header[ring.WARMED] = max(self._header[ring.WARMED], nbytes)

@@ -242,17 +242,21 @@ class RingWriter:
             self._publish(self._relayed.popleft())
         self.end()
 
-    @property
-    def longest_unexcused(self) -> tuple[int, int]:
-        """The step, and its microseconds."""
-        return self._header[ring.UNEXCUSED_STEP], self._header[ring.UNEXCUSED_US]
+    def longest_block(self, is_worked: bool) -> tuple[int, int]:
+        """The step, and its microseconds: on the processor, or else less only its waits for a core."""
+        step, us = (
+            (ring.WORKED_STEP, ring.WORKED_US) if is_worked else (ring.UNEXCUSED_STEP, ring.UNEXCUSED_US)
+        )
+        return self._header[step], self._header[us]
 
-    def note_blocked(self, seconds: float, excused_s: float, step: int | None) -> None:
+    def note_blocked(self, seconds: float, waited_s: float, idle_s: float, step: int | None) -> None:
         header, step = self._header, ring.NO_STEP if step is None else step
         if (blocked_us := int(seconds * 1e6)) >= header[ring.BLOCKED_US]:
             header[ring.BLOCKED_STEP], header[ring.BLOCKED_US] = step, blocked_us
-        if (unexcused_us := int((seconds - excused_s) * 1e6)) >= header[ring.UNEXCUSED_US]:
+        if (unexcused_us := int((seconds - waited_s) * 1e6)) >= header[ring.UNEXCUSED_US]:
             header[ring.UNEXCUSED_STEP], header[ring.UNEXCUSED_US] = step, unexcused_us
+        if (worked_us := int((seconds - waited_s - idle_s) * 1e6)) >= header[ring.WORKED_US]:
+            header[ring.WORKED_STEP], header[ring.WORKED_US] = step, worked_us
 
     def note_start(self, number: int) -> None:
         """Before the first offer."""

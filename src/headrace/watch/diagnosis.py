@@ -140,8 +140,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         blocked_ms, step, rank = current.lately.blocked
         yield Finding(
             "blocked",
-            "The simulation was blocked too long",
-            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
+            "The simulation was blocked too long, or frozen",
+            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its waits for a core",
             "see that it has memory to itself, or lower simulation.deadline_ms",
         )
     if run.diverging:

@@ -97,7 +97,7 @@ def _printable(value: Any) -> Any:
 def _blocks(seen: Overview, room: int) -> Iterator[Text]:
     limit_ms, points = seen["blocks"]["limit_ms"], seen["blocks"]["points"]
     raw_ms, unexcused_ms = seen["max_block_ms"], seen["blocks"]["unexcused_ms"]
-    less = f" ({unexcused_ms:,.1f} less freezes and waits for a core)" * (raw_ms > limit_ms)
+    less = f" ({unexcused_ms:,.1f} less waits for a core)" * (raw_ms > limit_ms)
     worst = Text(f"worst block {raw_ms:,.1f} ms{less}, of {limit_ms} allowed")
     if not points:
         yield worst

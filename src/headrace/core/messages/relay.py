@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Reading
+from headrace.core.bounds import Amount, Int31, Name, Natural, Process
 from headrace.core.messages.base import Message
 from headrace.core.messages.testimony import Testimony
 from headrace.core.stored.records import EventBatch, Phase
@@ -45,7 +45,6 @@ class FeederAssignment(Message):
     block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
-    open_s: Reading = 0.0  # the run was last opened at least this long ago
     founding: int = 0  # CommitPointer.lineage
 
 

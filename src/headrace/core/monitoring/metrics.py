@@ -93,7 +93,7 @@ class Blocks(Struct, array_like=True):
 
     @property
     def worst_unexcused(self) -> Blocked:
-        """Less freezes and waits for a core: the figure that P1 is judged by."""
+        """Less waits for a core: the figure that must be within the limit for P1 to be shown."""
         return self.unexcused or self.worst
 
     def note_unexcused(self, block: Blocked) -> None:
@@ -279,7 +279,7 @@ class Interval(Struct, array_like=True):
     counts: dict[str, int] = field(default_factory=dict)  # as LogState.counts, with "versions"
     spent_s: dict[Activity, float] = field(default_factory=dict)  # by all trainers together
     transit_s: float = 0.0  # the usual time from a put to a stager
-    blocked: Blocked = NOT_BLOCKED  # the worst, less freezes and waits for a core
+    blocked: Blocked = NOT_BLOCKED  # the worst, less waits for a core
 
 
 class CurrentState(Struct):

@@ -50,6 +50,8 @@ class Reason(StrEnum):
     FATAL = "fatal"  # three trainers died with it in their batches
     LAGGED = "lagged"  # its run was behind another on the same ring, which needed the room
     THINNED = "thinned"  # shed by a stager that held more than training could soon take
+    NO_FEEDER = "no_feeder"  # its rank ended before any feeder had read it
+    OTHER_RELEASE = "other_release"  # its rank's library is of another release than its feeder
 
 
 class Phase(StrEnum):
@@ -73,7 +75,7 @@ class Offered(Record):
     nbytes: int
     keep_share: float  # each sample's chance under the keep rate and the policy
     blocked_ms: float  # the rank's time in our calls for this step, up to and including this put
-    excused_ms: float = 0.0  # of that, what it spent frozen or waiting for a core
+    excused_ms: float = 0.0  # of that, what it spent waiting for a core
 
 
 class Held(Record):
@@ -195,7 +197,7 @@ class Missed(Record):
 
 
 class Unrecorded(Record):
-    """Steps dropped whole while even the ring's table of records was full: a closed range, with a count."""
+    """Puts that were dropped whole, and of which only a count is known: a closed range of steps."""
 
     rank: int
     incarnation: int
@@ -204,6 +206,7 @@ class Unrecorded(Record):
     samples: int
     # In the ring. Rows with the same one tell of one count as it grew, and the largest holds.
     serial: int = 0
+    reason: Reason = Reason.RING_FULL  # even its table of records was. Or NO_FEEDER, or OTHER_RELEASE.
 
 
 class Stalled(Record):
@@ -213,6 +216,7 @@ class Stalled(Record):
     step: int
     blocked_ms: float
     raw: bool = False  # with what is excused. The longest step without that may be another.
+    is_worked: bool = False  # all of it is processor time of the rank's thread, so none was a freeze
 
 
 class Relayed(Record):
@@ -298,7 +302,7 @@ class EventBatch(Record):
     failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again in this event batch
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
     superseded: tuple[int, ...] = ()  # the dead feeders whose rings the writer has taken over
-    # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
+    # The longest of the puts' blocks, less waits for a core. Older runs do not say.
     unexcused: Blocked | None = None
     failed_unasked: tuple[Int31, ...] = ()  # those of `failed_ranks` that had not been told of a stop
     # The leader puts the rest in the place of these, and corrects the four lists of ranks by them.

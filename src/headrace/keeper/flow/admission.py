@@ -53,10 +53,6 @@ class Admission:
         self._serving_clock = serving_clock
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
-        self._now = host.now  # unlike `clock`, it counts pauses
-        self._resumes, self._open_since = commit_log.log_state.resumes, host.now()
-        if (resumed_at := commit_log.log_state.resumed_at) is not None:  # under an earlier leader
-            self._open_since -= max(0.0, host.wall() - resumed_at)
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(1.0, clock())
@@ -166,8 +162,6 @@ class Admission:
         demand_weights = [
             sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
         ]
-        if self._resumes != self._commit_log.log_state.resumes:
-            self._resumes, self._open_since = self._commit_log.log_state.resumes, self._now()
         event_batches = published.event_batches
         trainers = max(len(statuses), sum(status.node.active for status in statuses.values()))
         self.children.broadcast(
@@ -185,7 +179,6 @@ class Admission:
                 resumes=self._commit_log.log_state.resumes,
                 segment=published.pointer.segment.number if published.pointer.segment else 0,
                 founding=published.pointer.lineage,
-                open_s=self._now() - self._open_since,
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]

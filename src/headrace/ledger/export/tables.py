@@ -34,7 +34,10 @@ COLUMNS = {
     },
     "open_ranges": {"rank": _INT, "incarnation": _INT, "from_step": _INT},
     "nodes": {"node": _TEXT, "starts": _INT, "may_lack_starts": _FLAG},
-    "unrecorded": {"rank": _INT, "incarnation": _INT, "first_step": _INT, "last_step": _INT, "samples": _INT},
+    "unrecorded": {
+        "rank": _INT, "incarnation": _INT, "first_step": _INT, "last_step": _INT, "samples": _INT,
+        "reason": _WORD,
+    },
     "skipped_steps": {
         "rank": _INT, "stream": _INT, "first": _INT, "last": _INT, "reason": _TEXT, "after_step": _INT,
         "before_step": _INT,

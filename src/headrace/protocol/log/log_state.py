@@ -201,7 +201,6 @@ class LogState(Struct):
     losses: list[tuple[int, float]] = field(default_factory=list)  # of the last updates since `restore`
     reports: list[int] = field(default_factory=list)  # the ids of the followers' latest
     called_off: tuple[int, ...] = ()  # as in RunWeights
-    resumed_at: float | None = None  # the time of day of the last of the `resumes`
 
     @property
     def closed(self) -> bool:
@@ -400,9 +399,9 @@ class LogState(Struct):
                     (first, _), *rest = self.uncommitted
                     self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
-            case PhaseChange(phase, at):
+            case PhaseChange(phase):
                 if self.closed and phase is Phase.RUNNING:
-                    self.resumes, self.resumed_at = self.resumes + 1, at
+                    self.resumes += 1
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()

@@ -16,6 +16,7 @@ const REASONS = {
   held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
   fatal: ["critical", "killed its trainers"],
+  no_feeder: ["critical", "no feeder read it"], other_release: ["critical", "of another release"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
   link_lost: ["critical", "its link broke"], rolled_back: ["critical", "undone by a restore"],
 };
@@ -52,7 +53,7 @@ function drawBlocks({ blocks: { points, limit_ms, unexcused_ms, steps_each }, ma
   put("#blocks .figures",
     last && figure(`${digits(last[1])} ms`, `step ${whole(last[0])}`, alarm(last[1])),
     figure(`${digits(max_block_ms)} ms`, "worst of the run", alarm(max_block_ms)),
-    max_block_ms > limit_ms ? figure(`${digits(unexcused_ms)} ms`, "less freezes and waits for a core", alarm(unexcused_ms)) : undefined);
+    max_block_ms > limit_ms ? figure(`${digits(unexcused_ms)} ms`, "less waits for a core", alarm(unexcused_ms)) : undefined);
   if (!last) return put("#blocks .chart", html("p", {}, "No step yet"));
   // Blocks far below the limit would be a flat line, and those near it must be told apart.
   const log = points.filter(([, ms]) => ms > limit_ms / 10).length < points.length / 2;
