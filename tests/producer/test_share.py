@@ -86,7 +86,8 @@ def test_a_forged_gauge_takes_nothing_from_a_rank(make_world):
     world = make_world(SETTING)
     address, gone = socket_address(world.run, "node"), world.producer(1)
     fill(gone, range(10))
-    row = re.search(rf"(\d+) @{address[1:]}(\+\S+)", Path("/proc/net/unix").read_text(errors="replace"))
+    listing = Path("/proc/net/unix").read_text(errors="replace")
+    row = re.search(rf"(\d+) @{address[1:]}(\+\S+)", listing)
     gone.close()
     with socket.socket(socket.AF_UNIX) as one, socket.socket(socket.AF_UNIX) as other:
         one.bind(address + row[2])

@@ -277,6 +277,7 @@ if WHERE == "closing":  # as it breaks its sign's pipe
     while not (signs := list_signs(run, "node")):
         pass
     stop_at_news_of(os.open(f"/proc/self/fd/{signs.pop().split('-')[2]}", os.O_RDONLY))
+    out.__exit__(RuntimeError, RuntimeError(), None)  # or the sign would stay up for a late feeder
 out.close()
 """
 

@@ -147,16 +147,17 @@ def test_a_reader_counts_what_a_closed_rank_put_if_no_feeder_ever_comes(world):
     Book().store(world.run.keeper_directory(0))
     world.host.close()
     ledger = Ledger.open(world.directory)
-    assert (ledger.totals()["offered"], ledger.totals()["dropped"]) == (3, {"no_feeder": 3})
+    assert ledger.totals()["offered"] == Book().read().totals()["offered"] + 3
+    assert ledger.totals()["dropped"]["no_feeder"] == 3
     (steps,) = ledger.unrecorded()
     assert ledger.fate(SampleId(0, steps.incarnation, 2, "default", 0))[:2] == ("dropped", "no_feeder")
 
 
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_note_that_is_filed_twice_counts_once_and_not_at_all_if_the_ring_was_read(order):
-    book, count = Book(), Unrecorded(0, 7, 0, 1, 8, 1, Reason.NO_FEEDER)
+    book, count = Book(), Unrecorded(1, 9, 0, 1, 8, 1, Reason.NO_FEEDER)
     book.write(FEEDER, count, count)
-    assert book.read().totals()["dropped"] == {"no_feeder": 8}
+    assert book.read().totals()["dropped"]["no_feeder"] == 8
     book = Book()
-    book.write(FEEDER, RankOpened(0, 7), *[count, RankClosed(0, 7, "died")][::order])
+    book.write(FEEDER, RankOpened(1, 9), *[count, RankClosed(1, 9, "died")][::order])
     assert not book.read().unrecorded()

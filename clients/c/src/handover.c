@@ -121,18 +121,19 @@ static uint64_t inode_of(int file) {
     return fstat(file, &facts) ? 0 : facts.st_ino;
 }
 
-static bool name_gauge(char suffix[static 80], const Settings *settings, uint64_t inode, int64_t mib) {
-    char shown[48];
-    sprintf(shown, "%lu-%ld", inode, mib);
-    return write_proof(suffix + sprintf(suffix, "+%ld-", mib), &settings->ring_key, shown);
+static bool name_gauge(char suffix[static 96], const Settings *settings, uint64_t inode, uint64_t ring, int64_t mib) {
+    char shown[72];
+    sprintf(shown, "%lu-%lu-%ld", inode, ring, mib);
+    return write_proof(suffix + sprintf(suffix, "+%lu-%ld-", ring, mib), &settings->ring_key, shown);
 }
 
 void hr_show_gauge(Handover *handover, const Settings *settings) {
     int64_t mib = round_up(hr_resident_bytes(handover), MB) / MB;
     if (mib == handover->shown_mib || handover->file < 0) return;
     int old = handover->gauge, gauge = new_socket();
-    char suffix[80];
-    if (name_gauge(suffix, settings, inode_of(gauge), mib) && name_socket(handover, gauge, suffix)) {
+    char suffix[96];
+    if (name_gauge(suffix, settings, inode_of(gauge), inode_of(handover->file), mib) &&
+        name_socket(handover, gauge, suffix)) {
         handover->gauge = gauge;
         handover->shown_mib = mib;
         close_descriptor(&old);
@@ -212,17 +213,18 @@ static double worked_s(void) {
     return (double)worked.tv_sec + (double)worked.tv_nsec * 1e-9;
 }
 
-/* The bytes that a row of /proc/net/unix shows, or -1 if it is no true gauge, or ours. Only a whole row counts.
+/* The bytes that a row of /proc/net/unix shows, or -1 if it is no true gauge. Only a whole row counts.
  * A stranger's name can hold a newline, but is too short to hold all that. */
-static int64_t read_gauge(const char *row, const char *address, const Settings *settings, uint64_t own) {
+static int64_t read_gauge(const char *row, const char *address, const Settings *settings, uint64_t *ring) {
+    enum { FIELDS_BYTES = 40 }; /* at least, before a name */
     uint64_t inode;
     int64_t mib;
     int name_at = 0;
-    char expected[80];
+    char expected[96];
     const char *suffix = strstr(row, address);
-    if (!suffix || sscanf(row, "%*x: %*x %*x %*x %*x %*x %lu %n", &inode, &name_at) != 1) return -1;
-    if (suffix != row + name_at || inode == own || sscanf(suffix += strlen(address), "+%9ld-", &mib) != 1) return -1;
-    if (!name_gauge(expected, settings, inode, mib)) return -1;
+    if (!suffix || suffix - row < FIELDS_BYTES || sscanf(row, "%*x: %*x %*x %*x %*x %*x %lu %n", &inode, &name_at) != 1) return -1;
+    if (suffix != row + name_at || sscanf(suffix += strlen(address), "+%lu-%9ld-", ring, &mib) != 2) return -1;
+    if (!name_gauge(expected, settings, inode, *ring, mib)) return -1;
     return strcmp(suffix, strcat(expected, "\n")) ? -1 : mib * MB;
 }
 
@@ -230,13 +232,19 @@ Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings
     Neighbours found = {0};
     char line[256], address[64];
     write_half_in_hex(stpcpy(address, "@headrace-"), &handover->address_key);
-    uint64_t own = inode_of(handover->gauge);
+    /* A rank that is changing its gauge may show two. Any beyond these are merely counted twice. */
+    enum { MOST_KNOWN = 512 };
+    uint64_t known[MOST_KNOWN] = {inode_of(handover->file)}, ring = 0;
     double give_up_at = worked_s() + most_s;
     FILE *listing = fopen("/proc/net/unix", "re");
     if (!listing) return found;
     for (int lines = 1; fgets(line, sizeof line, listing) && (lines % 64 || worked_s() < give_up_at); lines++) {
-        int64_t bytes = read_gauge(line, address, settings, own);
-        if (bytes >= 0) found.ranks++, found.bytes += bytes;
+        int64_t bytes = read_gauge(line, address, settings, &ring);
+        for (int i = 0; bytes >= 0 && i <= found.ranks && i < MOST_KNOWN; i++)
+            if (known[i] == ring) bytes = -1;
+        if (bytes < 0) continue;
+        found.bytes += bytes;
+        if (++found.ranks < MOST_KNOWN) known[found.ranks] = ring;
     }
     found.are_all = feof(listing);
     fclose(listing);

@@ -145,16 +145,22 @@ class FeederService:
         if not self._unread or self._is_shut:
             return
         signs = list_signs(self._run, self._node)  # first: a rank may offer its ring just before it goes
+        if gone := [ring for ring in self._unread.values() if ring.sign not in signs]:
+            self._take_waiting_offers()
+            lost = [ring for ring in gone if self._unread.pop(ring.name, None)]
+            self._notes.forget_rings(ring.name for ring in lost if not ring.puts)
+            if counts := [count for ring in lost for count in ring.puts]:
+                self.feeder.report_counts(
+                    counts, partial(self._notes.forget_rings, [ring.name for ring in lost])
+                )
+        self._host.after(UNREAD_S, self._look_for_lost_rings)
+
+    def _take_waiting_offers(self) -> None:
         for listener in self._listeners:
             while self._accept(listener):
                 pass
         for peer in list(self._unproved):
             self._take_offer(peer)
-        lost = [self._unread.pop(ring.name) for ring in list(self._unread.values()) if ring.sign not in signs]
-        self._notes.forget_rings(ring.name for ring in lost if not ring.puts)
-        if counts := [count for ring in lost for count in ring.puts]:
-            self.feeder.report_counts(counts, partial(self._notes.forget_rings, [ring.name for ring in lost]))
-        self._host.after(UNREAD_S, self._look_for_lost_rings)
 
     def _forget_note(self, rank: int, opened_ns: int) -> None:
         """It has that ring now, counts its puts and bounds its memory."""

@@ -6,24 +6,26 @@ only briefly for its errands. A process that exits waits longer, since its threa
 clients/c/src/errands.c does the same.
 """
 
+import _thread
 import atexit
+import os
 import sys
 import threading
 import time
-import weakref
 from collections.abc import Callable
 
 from headrace.core.handlers import raise_if_a_handlers, start_without_signals
 from headrace.transport.machine import address_space_left
 
-ERRAND_S, AT_EXIT_S = 0.04, 10.0
+ERRAND_S, AT_EXIT_S, NAP_S = 0.04, 10.0, 1e-4
 # glibc reserves 72 MB of address space for a thread. With less than this left, the simulation needs it more.
 LEAST_ADDRESS_BYTES = 1 << 30
 
-_threads: list["weakref.ref[threading.Thread]"] = []
+# A token for each errand, with whether it is long. No lock guards this, as a handler may close a rank.
+_unfinished: dict[object, bool] = {}
 
 
-def start_thread(start: Callable[[], object]) -> bool:
+def _start_thread(start: Callable[[], object]) -> bool:
     """One that takes no signal. Returns whether it was started."""
     if sys.is_finalizing():  # it would never run
         return False
@@ -37,12 +39,25 @@ def start_thread(start: Callable[[], object]) -> bool:
     return True
 
 
-def try_errand(work: Callable[[], object]) -> bool:
-    """Returns whether it has found a thread."""
-    thread = threading.Thread(target=work, name="headrace-note", daemon=True)
-    if has_thread := start_thread(thread.start):
-        _threads.append(weakref.ref(thread, _threads.remove))
-    return has_thread
+def try_errand(work: Callable[[], object], is_long: bool = False) -> bool:
+    """Returns whether it has found a thread. Only the process's exit waits for a long one."""
+    token, has_thread = object(), False
+
+    def run() -> None:
+        try:
+            work()
+        finally:
+            _unfinished.pop(token, None)
+
+    try:
+        _unfinished[token] = is_long
+        has_thread = _start_thread(
+            lambda: _thread.start_new_thread(run, ())
+        )  # `Thread.start` waits for a core
+        return has_thread
+    finally:
+        if not has_thread:
+            _unfinished.pop(token, None)
 
 
 def start_errand(work: Callable[[], object]) -> None:
@@ -52,9 +67,14 @@ def start_errand(work: Callable[[], object]) -> None:
 
 def await_errands(most_s: float = ERRAND_S) -> None:
     give_up_at = time.monotonic() + most_s
-    for reference in _threads.copy():
-        if thread := reference():
-            thread.join(max(0.0, give_up_at - time.monotonic()))
+    while not all(_unfinished.copy().values()) and time.monotonic() < give_up_at:
+        time.sleep(NAP_S)
+
+
+def _await_at_exit() -> None:
+    give_up_at = time.monotonic() + AT_EXIT_S
+    while _unfinished and time.monotonic() < give_up_at:
+        time.sleep(ERRAND_S)
 
 
 class KeptNote:
@@ -69,14 +89,18 @@ class KeptNote:
     def set(self, text: bytes, is_last: bool = False) -> bool:
         """Returns whether it has begun an errand. Only the last is run here if there is no thread for it."""
         self.text = text
-        if self._is_due:
+        if self._is_due and not is_last:
             return False
-        self._is_due = True
-        if not try_errand(self._work):
-            self._is_due = False
-            if is_last:
-                self._work()
-        return True
+        has_thread = False
+        try:
+            self._is_due = True
+            has_thread = try_errand(self._work)
+        finally:
+            if not has_thread:
+                self._is_due = False
+        if is_last and not has_thread:
+            self._work()
+        return has_thread
 
     def _work(self) -> None:
         with self._turn:
@@ -84,4 +108,5 @@ class KeptNote:
             self._write(self.text)
 
 
-atexit.register(await_errands, AT_EXIT_S)
+atexit.register(_await_at_exit)
+os.register_at_fork(after_in_child=_unfinished.clear)

@@ -21,7 +21,7 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
 from headrace.producer.budget import Stopwatch, work_done
-from headrace.producer.errands import ERRAND_S, KeptNote, await_errands, start_errand, start_thread
+from headrace.producer.errands import ERRAND_S, KeptNote, await_errands, start_errand, try_errand
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
@@ -424,7 +424,7 @@ class Producer:
                         self._disown(self._refusal)
 
         _lingering[self] = self._doorbell.resident_bytes
-        return start_thread(threading.Thread(target=offer, name="headrace-offer", daemon=False).start)
+        return try_errand(offer, is_long=True)
 
     def _disown(self, refusal: str, lingers: bool = False) -> None:
         self._refusal = refusal

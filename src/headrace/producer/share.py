@@ -37,7 +37,7 @@ class RingShare:
         self._node_bytes, self._told_ranks = node_bytes(), local_ranks()
         settings = run.config.simulation
         counts_ranks = not knows_local_ranks() and bool(settings.memory_mb or not settings.ring_mb)
-        self._gauge = Gauge(run, node) if counts_ranks else None
+        self._gauge = Gauge(run, node, doorbell.inode) if counts_ranks else None
         self._other_ranks = 0  # that run on this node, by their gauges
         self._looked_at, self._top = -math.inf, 0
         self._marks_bytes = 0  # of attached runs, as far as `_tables_bytes` has them

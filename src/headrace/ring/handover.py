@@ -86,8 +86,9 @@ class Sign:
 class Gauge:
     """Shows the node's other ranks what a ring takes. Nobody can call it, as it does not listen."""
 
-    def __init__(self, run: Run, node: str | None) -> None:
-        self._address, self._key = socket_address(run, node), _ring_key(run)
+    def __init__(self, run: Run, node: str | None, ring: int) -> None:
+        """`ring` is its file's inode."""
+        self._address, self._key, self._ring = socket_address(run, node), _ring_key(run), ring
         self._socket: socket.socket | None = None
         self._shown = -1
 
@@ -97,7 +98,8 @@ class Gauge:
             return
         with tolerating(OSError), contextlib.ExitStack() as held:
             new = held.enter_context(socket.socket(socket.AF_UNIX))
-            new.bind(f"{self._address}+{mib}-{self._proof(os.fstat(new.fileno()).st_ino, mib)}")
+            proof = _proof(self._key, f"{os.fstat(new.fileno()).st_ino}-{self._ring}-{mib}")
+            new.bind(f"{self._address}+{self._ring}-{mib}-{proof}")
             held.pop_all()
             self.close()
             self._socket, self._shown = new, mib
@@ -105,23 +107,19 @@ class Gauge:
     def others(self, most_s: float) -> tuple[list[int], bool]:
         """Their bytes, as far as they are found in so much processor time, and whether that is all."""
         listing, are_all = _list_sockets(most_s)
-        own = os.fstat(self._socket.fileno()).st_ino if self._socket else 0
         # Only a whole row counts. A stranger's name can hold a newline, but is too short to hold all that.
-        name = rf"@{self._address[1:]}\+(\d{{1,9}})-(\w{{32}})\n"
-        rows = re.findall(rf"(?m)^\w+:(?: \w+){{5}} +(\d+) {name}".encode(), listing)
-        return [
-            int(mib) << 20
-            for inode, mib, proof in rows
-            if int(inode) != own and hmac.compare_digest(proof, self._proof(int(inode), int(mib)).encode())
-        ], are_all
+        row = rf"(?m)^\w+:[ \w]{{35}} +(\d+) @{self._address[1:]}\+(\d+)-(\d{{1,9}})-(\w{{32}})\n"
+        rings = {  # one that is changing its gauge may show two
+            int(ring): int(mib) << 20
+            for inode, ring, mib, proof in re.findall(row.encode(), listing)
+            if hmac.compare_digest(proof, _proof(self._key, b"-".join([inode, ring, mib]).decode()).encode())
+        }
+        return [nbytes for ring, nbytes in rings.items() if ring != self._ring], are_all
 
     def close(self) -> None:
         old, self._socket = self._socket, None
         if old:
             old.close()
-
-    def _proof(self, inode: int, mib: int) -> str:
-        return _proof(self._key, f"{inode}-{mib}")
 
 
 class Doorbell:
@@ -134,7 +132,8 @@ class Doorbell:
     def __init__(self, run: Run, node: str | None, ring_fd: int) -> None:
         self._address = socket_address(run, node)
         self._spare_address = lru_cache(1)(partial(run.spare_address, "feeder", node_name(node)))
-        self._token = _token(run, os.fstat(ring_fd))
+        self._token = _token(run, facts := os.fstat(ring_fd))
+        self.inode = facts.st_ino  # of the ring's file
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
         self._socket: socket.socket | None = None  # connected to a feeder
         self._has_offered = False  # on that socket, for sure
