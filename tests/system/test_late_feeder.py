@@ -13,6 +13,9 @@ import pyarrow.parquet
 import headrace
 from headrace.core.settings.run import Run
 from headrace.ledger.export.exporter import Selection, export
+from headrace.producer.errands import await_errands
+from headrace.ring.endings import endings_of_node
+from headrace.ring.notes import read_note
 from tests.system.rig import PATIENCE_S, until
 
 BRIEF = """
@@ -34,6 +37,18 @@ def test_a_simulation_that_is_over_sooner_than_a_feeder_starts_loses_nothing(tmp
     ledger = headrace.Ledger.open(tmp_path)
     assert (ledger.totals()["offered"], ledger.open_ranges(), ledger.audit()) == (10, [], [])
     assert list(ledger.endings().values()) == ["finished"] * 2
+
+
+def test_a_rank_with_no_feeder_notes_which_opening_of_the_run_it_ended_in(tmp_path):
+    for opening in 1, 2:
+        with headrace.LocalRun(tmp_path) as run:
+            until(lambda run=run: run.status().get("feeders"))
+            until(lambda opening=opening: opening == 1 or read_note(tmp_path / "logs" / "opening"))
+            headrace.Producer(tmp_path, node="far").close()
+            await_errands(PATIENCE_S)
+            headrace.stop(tmp_path, patience_s=0)
+            run.wait(PATIENCE_S)
+    assert [words.closed_in for words, _ in endings_of_node(Run.open(tmp_path), "far")] == [0, 2]
 
 
 @contextmanager

@@ -178,7 +178,7 @@ class Feeder:
             now = self._host.now()
             clock, at = self.clock if is_dated else None, min(now, words.closed_ns / 1e9)
             # An ending from before a resume must not end the new stream, nor one that may be from before.
-            if (words.opening or words.closed_in or 1) == opening:
+            if (words.opening or (words.closed_in if opening > 1 else 1)) == opening:
                 self._event_buffer.write(Ended(words.rank, words.incarnation, words.how))
                 start = words.rank, words.incarnation, words.opened_ns
                 self._event_buffer.note_sighting(

@@ -118,9 +118,8 @@ class FeederService:
         self.feeder.report_endings(
             endings_of_node(run, node) + self._notes.inherited, self._notes.forget_endings
         )
-        self._unread = {
-            ring.name: ring for ring in unread_rings(run, node)
-        }  # until it has each, or never can
+        # Each stays until this feeder has its ring, or never can.
+        self._unread = {ring.name: ring for ring in unread_rings(run, node)}
         host.after(0, self._look_for_lost_rings)
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:
@@ -278,9 +277,7 @@ class FeederService:
         if alive:
             self.outlets.wake()
         else:
-            self._forget_note(
-                source.reader.rank, source.reader.opened_ns
-            )  # it may have left one as it closed
+            self._forget_note(source.reader.rank, source.reader.opened_ns)  # it may have left one just now
             self.outlets.hung_up(source)
             self._hang_up(peer)
 

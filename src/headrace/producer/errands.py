@@ -51,9 +51,8 @@ def try_errand(work: Callable[[], object], is_long: bool = False) -> bool:
 
     try:
         _unfinished[token] = is_long
-        has_thread = _start_thread(
-            lambda: _thread.start_new_thread(run, ())
-        )  # `Thread.start` waits for a core
+        # `Thread.start` would wait until it has a core.
+        has_thread = _start_thread(lambda: _thread.start_new_thread(run, ()))
         return has_thread
     finally:
         if not has_thread:

@@ -58,9 +58,7 @@ LATE_FEEDER_S = 5.0  # from the opening. For so long, a closed ring that no feed
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
-_lingering: dict[
-    "Producer", int
-] = {}  # the closed ones that still offer their rings, with the bytes of those
+_lingering: dict["Producer", int] = {}  # the closed ones that still offer their rings, with their bytes
 
 _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
@@ -410,8 +408,10 @@ class Producer:
                     await_errands()
 
     def _linger(self) -> bool:
-        """A short simulation may end before a feeder that was started with it is up. So a thread goes on
-        offering its ring, and the process's exit waits for that. Returns whether there is such a thread."""
+        """Goes on offering the ring, on a thread that the process's exit waits for. Returns whether it does.
+
+        A short simulation may end before a feeder that was started with it is up.
+        """
         give_up_at = self._rank.writer.last_words.opened_ns / 1e9 + LATE_FEEDER_S
         if time.monotonic() > give_up_at or sum(_lingering.copy().values()) > self._rank.writer.most_bytes:
             return False

@@ -232,9 +232,8 @@ def count_unread(buffer: Any) -> tuple[int, list[TallyEntry]]:
     """
     words = np.frombuffer(buffer, "<i8", len(buffer) // 8)
     header = words[: FEEDER + 1].tolist()
-    table = words[PAGE_BYTES // 8 + header[SLOTS] :][
-        : SLOT_WORDS * min(max(0, header[SLOTS_USED]), MAX_SLOTS)
-    ]
+    slots_used = min(max(0, header[SLOTS_USED]), MAX_SLOTS)
+    table = words[PAGE_BYTES // 8 + header[SLOTS] :][: SLOT_WORDS * slots_used]
     table = table[: len(table) - len(table) % SLOT_WORDS].reshape(-1, SLOT_WORDS)
     serials, types = table[:, SERIAL], table[:, TYPE]
     is_published = (serials > 0) & (serials <= header[PUBLISHED])

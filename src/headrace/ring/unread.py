@@ -22,7 +22,7 @@ from headrace.core.samples import MAX_COUNT
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Reason, Unrecorded
 from headrace.ring.endings import LastWords
-from headrace.ring.layout import count_unread
+from headrace.ring.layout import ENDINGS, count_unread
 from headrace.ring.notes import MOST_BYTES, notes_path, read_note
 
 _HEAD = re.compile(rb"(\d{1,15}) (\d) (\S*) \.\n")
@@ -102,5 +102,7 @@ def _read(paths: Iterable[Path]) -> list[UnreadRing]:
                 and first <= last < 1 << 63
                 and max(life, samples, serial) <= 1 << 62
             ]
-            rings.append(UnreadRing(path.name, int(nbytes), closed != b"0", sign.decode("latin-1"), puts))
+            rings.append(
+                UnreadRing(path.name, int(nbytes), int(closed) in ENDINGS, sign.decode("latin-1"), puts)
+            )
     return rings
