@@ -88,6 +88,11 @@ def test_a_forged_gauge_takes_nothing_from_a_rank(make_world):
     fill(gone, range(10))
     listing = Path("/proc/net/unix").read_text(errors="replace")
     row = re.search(rf"(\d+) @{address[1:]}(\+\S+)", listing)
+    with (
+        socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as caller,
+        pytest.raises(ConnectionRefusedError),
+    ):
+        caller.connect(address + row[2])
     gone.close()
     with socket.socket(socket.AF_UNIX) as one, socket.socket(socket.AF_UNIX) as other:
         one.bind(address + row[2])

@@ -62,12 +62,12 @@ def test_every_view_has_the_time_spent_in_closing(tmp_path, tmp_path_factory, cl
     assert seen["max_block_ms"] == headrace.Ledger.open(tmp_path).max_block_ms() == live_ms
     assert seen["blocks"]["points"] == [[70, live_ms, 3]]
     assert f"worst block {live_ms:,.1f} ms" in command("status", tmp_path).stdout
-    # The audit excuses the freeze, so it names this block only under a limit that the rest of it is over.
-    monkeypatch.setattr("headrace.ledger.audit.MAX_BLOCK_MS", 50)
     monkeypatch.setattr("headrace.ledger.facts.collect_garbage_rarely", lambda: None)  # not in this process
     audit = CliRunner().invoke(app, ["audit", str(tmp_path)], catch_exceptions=False)
-    assert f"blocked for {live_ms:.0f} ms at rank 3, step 70" in audit.stdout
-    assert audit.exit_code == 1 and "with 1 violation(s)" in audit.stdout
+    unexcused_ms = headrace.Ledger.open(tmp_path).max_block_ms(raw=False)
+    assert f"blocked a rank for {live_ms:,.0f} ms" in audit.stdout
+    assert f"Rank 3 spent {unexcused_ms:.0f} ms of step 70" in audit.stdout
+    assert audit.exit_code == 0 and "cannot show P1 for 1 step(s)" in audit.stdout
 
 
 def test_a_long_drain_does_not_raise_the_average_rates(tmp_path):

@@ -130,7 +130,7 @@ static bool name_gauge(char suffix[static 96], const Settings *settings, uint64_
 void hr_show_gauge(Handover *handover, const Settings *settings) {
     int64_t mib = round_up(hr_resident_bytes(handover), MB) / MB;
     if (mib == handover->shown_mib || handover->file < 0) return;
-    int old = handover->gauge, gauge = new_socket();
+    int old = handover->gauge, gauge = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
     char suffix[96];
     if (name_gauge(suffix, settings, inode_of(gauge), inode_of(handover->file), mib) &&
         name_socket(handover, gauge, suffix)) {

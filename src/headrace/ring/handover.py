@@ -98,7 +98,7 @@ class Gauge:
         if (mib := -(-nbytes >> 20)) == self._shown:
             return
         with tolerating(OSError), contextlib.ExitStack() as held:
-            new = held.enter_context(socket.socket(socket.AF_UNIX))
+            new = held.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
             proof = _proof(self._key, f"{os.fstat(new.fileno()).st_ino}-{self._ring}-{mib}")
             new.bind(f"{self._address}+{self._ring}-{mib}-{proof}")
             held.pop_all()
