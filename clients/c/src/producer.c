@@ -36,7 +36,7 @@ struct headrace {
     sigset_t blocked;      /* as it opened */
     Handover handover;
     UnreadNote *note;
-    double note_waits_s; /* of the present step */
+    double noting_s; /* that the present step has spent on that */
     Footprint footprint;
     Rank rank;
 };
@@ -114,14 +114,15 @@ static void show_gauge(headrace *out) {
 }
 
 /* After a put. The rank may be killed once that returns, so a step waits for its note, though only briefly. */
-static void tell_of_put(headrace *out) {
+static void tell_of_put(headrace *out, int64_t puts) {
     const Header *header = &out->rank.writer.ring->header;
     show_gauge(out);
     if (hr_ring_doorbell(&out->handover) && load(&header->feeder)) return hr_remove_note(out->note);
-    if (load(&header->stopped) || out->refusal || !hr_write_note(out->note, &out->handover, false)) return;
+    if (load(&header->stopped) || out->refusal || (out->noting_s > ERRAND_S && puts >= RINGING_PUTS)) return;
     double began = now_s();
-    hr_await_errands(MIN(ERRAND_S - out->note_waits_s, hr_left_s(out) / 8));
-    out->note_waits_s += now_s() - began;
+    if (hr_write_note(out->note, &out->handover, false))
+        hr_await_errands(MIN(ERRAND_S - out->noting_s, hr_left_s(out) / 8));
+    out->noting_s += now_s() - began;
 }
 
 static void offer_until_taken(void *argument) {
@@ -353,8 +354,8 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, const 
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
     const Writer *writer = &out->rank.writer;
     int64_t puts = out->rank.crowds.looked_at;
-    if (new_step) out->note_waits_s = 0;
-    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) tell_of_put(out);
+    if (new_step) out->noting_s = 0;
+    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) tell_of_put(out, puts);
     int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
     hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};

@@ -162,7 +162,7 @@ class Producer:
         self._leave_ending = partial(leave_ending, opened, node)
         name = name_of_ring(rank, self._rank.writer.last_words.opened_ns)
         self._note = KeptNote(partial(write_note, folder_of_node(opened, node).absolute() / name))
-        self._note_waits = (0, 0.0)  # a step, and how long its puts have waited for that note
+        self._noting = (0, 0.0)  # a step, and how long its puts have spent on that note
         self._refusal = ""
         self._last_serial = 0  # that it had published as it closed
         self._footprint = Footprint()
@@ -317,7 +317,7 @@ class Producer:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._share.show()
             if not (self._doorbell.ring() and self._rank.writer.is_taken):
-                self._note_unread_puts()
+                self._note_unread_puts(puts)
             elif self._note.text:
                 self._note.set(b"")
         writer = self._rank.writer
@@ -330,14 +330,15 @@ class Producer:
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         return self._rank.spend()
 
-    def _note_unread_puts(self) -> None:
+    def _note_unread_puts(self, puts: int) -> None:
         """The rank may be killed once this put returns. So a step waits for the note, though only briefly."""
-        if self._rank.writer.stopped or self._refusal or not self._note.set(self._describe_ring()):
-            return
         step, began = self._rank.step or 0, time.monotonic()
-        waited_s = self._note_waits[1] if self._note_waits[0] == step else 0.0
-        await_errands(min(ERRAND_S - waited_s, self._rank.budget.left_s / 8))
-        self._note_waits = step, waited_s + time.monotonic() - began
+        spent_s = self._noting[1] if self._noting[0] == step else 0.0
+        if self._rank.writer.stopped or self._refusal or (spent_s > ERRAND_S and puts >= RINGING_PUTS):
+            return
+        if self._note.set(self._describe_ring()):
+            await_errands(min(ERRAND_S - spent_s, self._rank.budget.left_s / 8))
+        self._noting = step, spent_s + time.monotonic() - began
 
     def _describe_ring(self) -> bytes:
         nbytes = self._doorbell.resident_bytes if self._doorbell.is_connected else 0
