@@ -12,7 +12,7 @@ import numpy as np
 
 import headrace
 
-ABI, FINISHED = 5, 1
+ABI, FINISHED = 6, 1
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c_int64 * 8
 

@@ -19,7 +19,7 @@ from headrace.core.settings.config import parse_config
 from headrace.core.settings.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run
-from headrace.ring.endings import bytes_left_behind
+from headrace.ring.unread import bytes_left_behind
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
