@@ -17,7 +17,8 @@ It cost a SIGCHLD, and memory after a kill. Where it failed, the puts were in no
 
 The note must not count a put that a feeder has also recorded. Feeders read in order and mark each put, so the rank counts from its first unmarked put.
 A feeder removes the note as it takes the ring, and files it only once the rank's sign is down: a rank that `/proc` hides may still offer its ring.
-If a late write survives all that, the ledger drops the count when the incarnation's `RankClosed` shows that its ring was read.
+That was not enough: in 2 of 80 runs on crowded cores, the rank's write came after the feeder's removal, and a crash of both would then have counted those puts twice. So the writer looks at the ring afterwards, and removes the note if another feeder has it.
+If a late write survives even that, the ledger drops the count when the incarnation's `RankClosed` shows that its ring was read.
 A reader of an ended run counts only the notes of closed rings. A first design counted all, but a rank that runs on through a resume would have had its samples first dropped and then used.
 
 **A short simulation.** With a count alone, `headrace feeder & ./simulate` loses everything if the simulation takes less time than Python takes to start.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,8 @@ import pytest
 from headrace import Ledger
 from headrace.core.samples import SampleId
 from headrace.core.stored.records import Offered, RankClosed, RankOpened, Reason, Unrecorded
-from headrace.ring.unread import unread_rings
+from headrace.producer.errands import await_errands
+from headrace.ring.unread import folder_of_node, unread_rings, write_note
 from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 
@@ -138,6 +140,20 @@ def test_a_rank_that_proc_hides_is_not_taken_for_gone(world, goes_on):
     (world.directory / "go").touch() if goes_on else kill(rank)
     world.until(lambda: not notes(world) and world.keeper.counts["offered"] >= (8 if goes_on else 3))
     assert world.keeper.counts["dropped/no_feeder"] == (0 if goes_on else 3)
+
+
+def test_a_note_that_lands_after_a_feeder_took_the_ring_is_removed(world, monkeypatch):
+    is_taken = threading.Event()
+    monkeypatch.setattr(
+        "headrace.producer.errands.write_note", lambda *note: is_taken.wait(60) and write_note(*note)
+    )
+    world.feeder()
+    with world.producer() as out:
+        receipt = out.put(0, x=X)
+        world.until(lambda: receipt.staged)
+        is_taken.set()
+        await_errands(60)
+        assert folder_of_node(world.run, "node").exists() and not notes(world)
 
 
 @each_client

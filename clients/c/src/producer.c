@@ -117,10 +117,11 @@ static void show_gauge(headrace *out) {
 static void tell_of_put(headrace *out, int64_t puts) {
     const Header *header = &out->rank.writer.ring->header;
     show_gauge(out);
-    if (hr_ring_doorbell(&out->handover) && load(&header->feeder)) return hr_remove_note(out->note);
+    int64_t feeder = load(&header->feeder);
+    if (hr_ring_doorbell(&out->handover) && feeder) return hr_remove_note(out->note);
     if (load(&header->stopped) || out->refusal || (out->noting_s > ERRAND_S && puts >= RINGING_PUTS)) return;
     double began = now_s();
-    if (hr_write_note(out->note, &out->handover, false))
+    if (hr_write_note(out->note, &out->handover, feeder, false))
         hr_await_errands(MIN(ERRAND_S - out->noting_s, hr_left_s(out) / 8));
     out->noting_s += now_s() - began;
 }
@@ -439,11 +440,13 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     store(&header->closed, how);
     double last_wait_at = began + LAST_ANSWER_S - out->rank.budget.spent_s;
     double answer_by = MIN(began + ANSWER_S, last_wait_at);
+    int64_t feeder = load(&header->feeder);
     bool has_feeder = hr_ring_doorbell(&out->handover), has_put = out->rank.step != NO_STEP;
     /* The notes come before the last offer, so that a feeder that starts now gets one or the other. */
     if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
-        if (has_feeder || (has_put && !load(&header->stopped))) hr_write_note(out->note, &out->handover, true);
+        if (has_feeder || (has_put && !load(&header->stopped)))
+            hr_write_note(out->note, &out->handover, feeder, true);
         hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
     while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at)

@@ -17,6 +17,7 @@ struct UnreadNote {
     atomic_int owners;    /* the rank, and each errand */
     pthread_mutex_t turn; /* errands take turns, and each writes the latest text */
     char *_Atomic due;    /* that text, until an errand takes it. An empty one removes the note. */
+    Word feeder;          /* that the ring had just before the rank found it unread */
     bool is_kept;
     char logs[PATH_MAX], folder[PATH_MAX], path[PATH_MAX];
     /* A handler's close can take no memory. These pages are touched only as far as they are needed. */
@@ -58,30 +59,51 @@ static void write_file(const UnreadNote *note, const char *text) {
     close(file);
 }
 
-static void write_due(void *argument) {
-    UnreadNote *note = argument;
-    pthread_mutex_lock(&note->turn);
-    char *text = atomic_exchange(&note->due, NULL);
-    if (text) write_file(note, text);
-    pthread_mutex_unlock(&note->turn);
-    free(text);
-    hr_release_note(note);
+/* A feeder that has taken the ring since may have looked for the note too early. */
+static void write_unless_taken(const UnreadNote *note, const char *text, int ring) {
+    int64_t feeder;
+    write_file(note, text);
+    if (pread(ring, &feeder, sizeof feeder, offsetof(Header, feeder)) == sizeof feeder && feeder != load(&note->feeder))
+        write_file(note, "");
 }
 
-static bool set_text(UnreadNote *note, const char *text, bool is_last) {
+typedef struct {
+    UnreadNote *note;
+    int ring; /* a descriptor of its own, as the rank may close meanwhile */
+} Turn;
+
+static void end_turn(Turn *turn) {
+    if (turn->ring >= 0) close(turn->ring);
+    hr_release_note(turn->note);
+    free(turn);
+}
+
+static void write_due(void *argument) {
+    Turn *turn = argument;
+    pthread_mutex_lock(&turn->note->turn);
+    char *text = atomic_exchange(&turn->note->due, NULL);
+    if (text) write_unless_taken(turn->note, text, turn->ring);
+    pthread_mutex_unlock(&turn->note->turn);
+    free(text);
+    end_turn(turn);
+}
+
+static bool set_text(UnreadNote *note, const char *text, int ring, bool is_last) {
     note->is_kept = *text;
     if (hr_is_in_handler) {
         note->due = NULL; /* an older one, which cannot be freed here */
-        return write_file(note, text), false;
+        return write_unless_taken(note, text, ring), false;
     }
     char *copy = strdup(text), *replaced;
-    if (!copy) return false;
-    if ((replaced = atomic_exchange(&note->due, copy))) return free(replaced), false; /* its errand is waiting */
+    Turn *turn = malloc(sizeof *turn);
+    if (!copy || !turn) return free(copy), free(turn), false;
+    if ((replaced = atomic_exchange(&note->due, copy))) return free(replaced), free(turn), false; /* one is waiting */
     note->owners++;
-    if (hr_try_errand(write_due, note)) return true;
-    if (is_last) return write_due(note), false;
-    note->owners--;
-    return free(atomic_exchange(&note->due, NULL)), false;
+    *turn = (Turn){note, fcntl(ring, F_DUPFD_CLOEXEC, 3)};
+    if (hr_try_errand(write_due, turn)) return true;
+    if (is_last) return write_due(turn), false;
+    free(atomic_exchange(&note->due, NULL));
+    return end_turn(turn), false;
 }
 
 /* As count_unread in ring/layout.py: the serial of the first entry that no feeder has read, or 0 if none is known. */
@@ -124,8 +146,9 @@ static int count_unread(TallyEntry *counts, const Ring *ring, int slots, int64_t
                                                   load(&header->tally_last), load(&header->tally_samples), 0});
 }
 
-bool hr_write_note(UnreadNote *note, const Handover *handover, bool is_last) {
+bool hr_write_note(UnreadNote *note, const Handover *handover, int64_t feeder, bool is_last) {
     if (!note) return false;
+    store(&note->feeder, feeder);
     const Ring *ring = (const Ring *)handover->memory;
     const Header *header = &ring->header;
     int slots = (int)MIN(SLOTS, MAX(0, load(&header->slots_used)));
@@ -138,11 +161,11 @@ bool hr_write_note(UnreadNote *note, const Handover *handover, bool is_last) {
     for (const TallyEntry *count = note->counts; count < note->counts + number; count++)
         end += sprintf(end, "%ld %ld %ld %ld %ld %ld .\n", load(&header->rank), count->incarnation, count->first_step,
                        count->last_step, count->samples, since);
-    return set_text(note, note->text, is_last);
+    return set_text(note, note->text, handover->file, is_last);
 }
 
 void hr_remove_note(UnreadNote *note) {
-    if (note && note->is_kept) set_text(note, "", false);
+    if (note && note->is_kept) set_text(note, "", -1, false);
 }
 
 Errand *hr_sum_bytes_left_behind(const Settings *settings) {

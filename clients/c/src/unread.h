@@ -9,8 +9,9 @@ UnreadNote *hr_new_note(const Settings *settings, int64_t opened_ns);
 void hr_release_note(UnreadNote *note);
 
 /* Writes the note from the ring as it is now. Returns whether it has begun an errand.
+ * `feeder` is the header's, from just before the rank found the ring unread.
  * Only the last is run here if there is no thread for it. */
-bool hr_write_note(UnreadNote *note, const Handover *handover, bool is_last);
+bool hr_write_note(UnreadNote *note, const Handover *handover, int64_t feeder, bool is_last);
 
 /* Removes the note, if there is one. */
 void hr_remove_note(UnreadNote *note);

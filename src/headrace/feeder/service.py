@@ -327,8 +327,9 @@ class FeederService:
         reader = self._open(memory)
         if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
             raise ValueError("its rank has hung up once already")
-        self._forget_note(reader.rank, reader.opened_ns)
-        return self.outlets.attach(reader, partial(self._empty, memory, reader))
+        source = self.outlets.attach(reader, partial(self._empty, memory, reader))
+        self._forget_note(reader.rank, reader.opened_ns)  # second: a rank that writes later sees it taken
+        return source
 
     def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:
         """Give a finished ring's memory back, since the rank may keep its mapping for long.

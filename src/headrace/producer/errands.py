@@ -13,8 +13,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from headrace.core.handlers import raise_if_a_handlers, start_without_signals
+from headrace.ring.unread import write_note
+from headrace.ring.writer import RingWriter
 from headrace.transport.machine import address_space_left
 
 ERRAND_S, AT_EXIT_S, NAP_S = 0.04, 10.0, 1e-4
@@ -76,17 +79,19 @@ def _await_at_exit() -> None:
         time.sleep(ERRAND_S)
 
 
-class KeptNote:
-    """A note that is written over and over. Errands take turns, and each writes the latest text."""
+class UnreadNote:
+    """A rank's note of ring/unread.py. Errands take turns, and each writes the latest text."""
 
-    def __init__(self, write: Callable[[bytes], None]) -> None:
-        self._write = write
+    def __init__(self, path: Path, writer: RingWriter) -> None:
+        self._path, self._writer = path, writer
+        self._feeder = 0  # that the ring had just before the rank found it unread
         self._turn = threading.RLock()
         self._is_due = False  # an errand waits for its turn
         self.text = b""
 
-    def set(self, text: bytes, is_last: bool = False) -> bool:
+    def set(self, text: bytes, feeder: int, is_last: bool = False) -> bool:
         """Returns whether it has begun an errand. Only the last is run here if there is no thread for it."""
+        self._feeder = feeder
         self.text = text
         if self._is_due and not is_last:
             return False
@@ -104,7 +109,9 @@ class KeptNote:
     def _work(self) -> None:
         with self._turn:
             self._is_due = False
-            self._write(self.text)
+            write_note(self._path, self.text)
+            if self._writer.feeder != self._feeder:  # a new one has it, and may have looked too early
+                write_note(self._path, b"")
 
 
 atexit.register(_await_at_exit)

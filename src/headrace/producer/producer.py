@@ -21,7 +21,7 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
 from headrace.producer.budget import Stopwatch, work_done
-from headrace.producer.errands import ERRAND_S, KeptNote, await_errands, start_errand, try_errand
+from headrace.producer.errands import ERRAND_S, UnreadNote, await_errands, start_errand, try_errand
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
@@ -44,7 +44,7 @@ from headrace.ring.layout import (
 )
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import LIMIT_US, note_overrun
-from headrace.ring.unread import describe_ring, folder_of_node, name_of_ring, write_note
+from headrace.ring.unread import describe_ring, folder_of_node, name_of_ring
 from headrace.transport.machine import RAM_BYTES, address_space_left, core_waits_s, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
@@ -161,7 +161,7 @@ class Producer:
         self._rank.writer.note_start(start)
         self._leave_ending = partial(leave_ending, opened, node)
         name = name_of_ring(rank, self._rank.writer.last_words.opened_ns)
-        self._note = KeptNote(partial(write_note, folder_of_node(opened, node).absolute() / name))
+        self._note = UnreadNote(folder_of_node(opened, node) / name, self._rank.writer)
         self._noting = (0, 0.0)  # a step, and how long its puts have spent on that note
         self._refusal = ""
         self._last_serial = 0  # that it had published as it closed
@@ -316,10 +316,11 @@ class Producer:
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._share.show()
-            if not (self._doorbell.ring() and self._rank.writer.is_taken):
-                self._note_unread_puts(puts)
+            feeder = self._rank.writer.feeder
+            if not (self._doorbell.ring() and feeder):
+                self._note_unread_puts(puts, feeder)
             elif self._note.text:
-                self._note.set(b"")
+                self._note.set(b"", feeder)
         writer = self._rank.writer
         self._footprint.note(
             self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
@@ -330,13 +331,13 @@ class Producer:
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         return self._rank.spend()
 
-    def _note_unread_puts(self, puts: int) -> None:
+    def _note_unread_puts(self, puts: int, feeder: int) -> None:
         """The rank may be killed once this put returns. So a step waits for the note, though only briefly."""
         step, began = self._rank.step or 0, time.monotonic()
         spent_s = self._noting[1] if self._noting[0] == step else 0.0
         if self._rank.writer.stopped or self._refusal or (spent_s > ERRAND_S and puts >= RINGING_PUTS):
             return
-        if self._note.set(self._describe_ring()):
+        if self._note.set(self._describe_ring(), feeder):
             await_errands(min(ERRAND_S - spent_s, self._rank.budget.left_s / 8))
         self._noting = step, spent_s + time.monotonic() - began
 
@@ -385,12 +386,13 @@ class Producer:
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
             last_wait_at = began + LAST_ANSWER_S - self._rank.budget.spent_s
             answer_by = min(began + ANSWER_S, last_wait_at)
+            feeder = writer.feeder
             self._doorbell.ring()
             # The notes come before the last offer, so a feeder that starts now gets one or the other.
             if not self._doorbell.is_answered(answer_by) and not writer.refused:
                 start_errand(partial(self._leave_ending, writer.last_words))
                 if self._doorbell.is_connected or (self._rank.step is not None and not writer.stopped):
-                    self._note.set(self._describe_ring(), is_last=True)
+                    self._note.set(self._describe_ring(), feeder, is_last=True)
                 await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
             while not (has_feeder := self._doorbell.ring()) and time.monotonic() < give_up_at:
                 time.sleep(RETRY_S)

@@ -85,6 +85,11 @@ class RingWriter:
         return bool(self._header[ring.FEEDER])
 
     @property
+    def feeder(self) -> int:
+        """The id of the last that took the ring, or 0."""
+        return self._header[ring.FEEDER]
+
+    @property
     def published(self) -> int:
         return self._header[ring.PUBLISHED]
 
