@@ -3,12 +3,15 @@
 Each of its machines is a set of namespaces: an address, a host name and processes of its own, over the one
 file system. A machine's first process waits on a pipe, and when that closes, the kernel kills all the rest.
 So a node can lose power, and nothing outlives the test however that ends.
+
+It uses the Slurm that is first on PATH, of any release from 22.05 on.
 """
 
 import os
 import secrets
 import shlex
 import shutil
+import stat
 import subprocess
 
 import psutil
@@ -37,10 +40,11 @@ SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 # Slurm's usual waits, cut short: before a requeued job may start, and between looks at the queue.
-AuthInfo=cred_expire=5
+AuthInfo=cred_expire=5,socket=/dev/shm/munge
 SchedulerParameters=sched_interval=1,bf_interval=1,batch_sched_delay=0
 KillWait=5
-NodeName=node[1-{nodes}] CPUs=4
+NodeName=node[1-{nodes}] CPUs=4 {gres}
+GresTypes=gpu
 PartitionName=all Nodes=ALL Default=YES
 """
 
@@ -65,14 +69,22 @@ class Site:
             | {"PATH": PATH, "SLURM_CONF": str(directory / "slurm.conf"), "TMPDIR": "/dev/shm"}
         )
 
-    def start(self, nodes):
+    def start(self, nodes, gpus=0):
+        """A node's GPUs are device files that nothing opens."""
         directory, names = self.directory, ["login", *(f"node{i}" for i in range(1, nodes + 1))]
         for made in ("state", "run/munge"):
             (directory / made).mkdir(parents=True)
         addresses = {name: f"10.0.0.{i}" for i, name in enumerate(names, 1)}
         hosts = [f"{ip} {name} {name}.fast\n" for name, ip in {"localhost": "127.0.0.1", **addresses}.items()]
         (directory / "hosts").write_text("".join(hosts))
-        (directory / "slurm.conf").write_text(CONFIGURATION.format(directory=directory, nodes=nodes))
+        gres = f"Gres=gpu:{gpus}" if gpus else ""
+        (directory / "slurm.conf").write_text(
+            CONFIGURATION.format(directory=directory, nodes=nodes, gres=gres)
+        )
+        for number in range(gpus):
+            os.mknod(directory / f"gpu{number}", stat.S_IFCHR | 0o600, os.makedev(240, number))
+        if gpus:
+            (directory / "gres.conf").write_text(f"Name=gpu File={directory}/gpu[0-{gpus - 1}]\n")
         (directory / "run/munge/key").write_bytes(secrets.token_bytes(64))
         for name in names:
             self._power_on(name)
@@ -82,8 +94,11 @@ class Site:
             self._ip("login", f"link set {name} master eth0 up")
         for name, address in addresses.items():
             self._ip(name, "link set lo up", "link set eth0 up", f"address add {address}/24 dev eth0")
-        files = [f"--{what}-file=/run/munge/{what}" for what in ("key", "log", "seed")]
-        self.run("munged", "--force", *files)
+        files = [f"--{what}-file=/dev/shm/munge.{what}" for what in ("log", "seed", "pid")]
+        for name in names:  # to a shared one, a step's credential at its second node looks replayed
+            self.run("munged", "-f", "--key-file=/run/munge/key", "--socket=/dev/shm/munge", *files, on=name)
+        if self.release() >= (24, 5):  # earlier ones use no cgroups unless told to, and lack this value
+            (directory / "cgroup.conf").write_text("CgroupPlugin=disabled\n")
         self.run("slurmctld")
         for name in names[1:]:
             self.run("slurmd", on=name)
@@ -101,6 +116,10 @@ class Site:
         )
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout.strip()
+
+    def release(self):
+        """Such as (22, 5)."""
+        return tuple(map(int, self.run("sbatch", "--version").split()[-1].split(".")[:2]))
 
     def processes(self, name):
         return psutil.Process(self._pids[name]).children(recursive=True)

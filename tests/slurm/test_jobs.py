@@ -22,10 +22,10 @@ needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="need
 class User(Rig):
     """Works on the login node."""
 
-    def __init__(self, site, directory, nodes):
+    def __init__(self, site, directory, nodes, gpus=0):
         super().__init__(directory)
         self.site = site
-        site.start(nodes)
+        site.start(nodes, gpus)
         site.run(*HEADRACE, "init", self.directory)
 
     def stage_little(self):
