@@ -32,17 +32,20 @@ def test_a_job_is_attached_by_one_command_follows_its_requeue_and_ends_with_the_
         check(other, user, headrace.Ledger.open(other.directory, at_hand=True), is_cut=True)
 
 
-def test_a_simulations_own_job_feeds_an_attached_run_after_the_first_training_has_gone(site, tmp_path):
+def test_a_simulations_own_job_feeds_an_attached_run_while_the_first_training_comes_and_goes(site, tmp_path):
     user, other = User(site, tmp_path, nodes=3), new_rig(tmp_path, "other")
     user.edit("run.toml", "# ranks = 0", "ranks = 1")
     programs = ("--simulation", shlex.join(user.command("simulation")))
     programs += ("--training", shlex.join(user.command("training")))
     simulating = user.submit(1, *programs, "--only=simulation")
-    first = user.submit(1, *programs, "--only=training", "--drain-s=0", "--requeues=0")
+    first = user.submit(1, *programs, "--only=training", "--drain-s=0", "--requeues=1")
     see_new_samples_used(user, user)
     second = user.submit(
         1, "--attach-as", other.directory, "--training", shlex.join(other.command("training"))
     )
+    see_new_samples_used(user, user, other)
+    user.warn(first)
+    until(lambda: "After 1 requeue" in user.output(first))
     see_new_samples_used(user, user, other)
     user.warn(first)
     user.await_end(first)
@@ -51,3 +54,8 @@ def test_a_simulations_own_job_feeds_an_attached_run_after_the_first_training_ha
     for job in simulating, second:
         state, said = user.await_end(job)
         assert state == "COMPLETED", said
+    with free_keepers(1) as (address,):
+        site.run(*HEADRACE, "move", other.directory, "--keepers", address)
+        ledger = headrace.Ledger.open(other.directory, at_hand=True)
+    assert (ledger.open_ranges(), ledger.audit()) == ([], [])
+    assert "run_ended" not in ledger.totals()["dropped"]

@@ -15,6 +15,7 @@ from functools import partial
 from math import inf
 
 from headrace.client.close_detector import phase_on_disk
+from headrace.client.outlasting import outlasts_close
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.attachments import (
     ATTACHED_DIRECTORY,
@@ -80,7 +81,8 @@ class Outlets:
         self._stopped_at = inf  # the stream
         self._is_ticking = self._is_sharing_out = self._is_closed = False
         self._complain = ThrottledLog()
-        first.are_others_done = self.are_done
+        self._outlasts_first: bool | None = None  # settled when the first run stops
+        first.are_others_done = lambda: self.goes_on() or self.are_done()
 
     def watch(self) -> None:
         """Call it before any ring is taken, so that the attached runs go on where the last feeder was."""
@@ -116,6 +118,12 @@ class Outlets:
         for feeder in (self._first, *(outlet.feeder for outlet in self._outlets.values())):
             if feeder is self._first or not feeder.has_signed_off:
                 feeder.report_starts([start])
+
+    def goes_on(self) -> bool:
+        """For a first run that has stopped: whether the stream goes on without it."""
+        if self._outlasts_first is None:
+            self._outlasts_first = outlasts_close(self._run)
+        return self._outlasts_first and self._stopped_at == inf
 
     def are_done(self) -> bool:
         """Says that the stream has stopped, and asks whether this process may end."""
@@ -210,7 +218,7 @@ class Outlets:
 
     def _tap(self, shared: SharedRing, outlet: RunOutlet) -> None:
         if not outlet.feeder.has_signed_off:
-            shared.claims = shared.claims or RingClaims(shared.first.reader)
+            shared.claims = shared.claims or RingClaims(shared.first.reader, self.goes_on)
             reader = shared.claims.join(outlet.run.config.run.id)
             source = shared.sources[outlet.feeder] = outlet.feeder.attach(
                 reader, partial(self._note_done, shared, outlet.feeder)

@@ -42,6 +42,8 @@ ACCEPT_PAUSE_S = 0.5
 LAST_PUT_S = 1.0  # for a put that was under way when its ring was refused
 SIGNAL_S, FOREIGN_S = 0.2, 2.0  # between looks for each
 EMPTIED_AT_ONCE_BYTES = 16 << 20
+OUTDATED = "The run closed and was resumed without this feeder"
+OUTLASTED = "The run has closed, and this feeder has attached runs to feed"
 
 Line = socket.socket | io.FileIO  # to a rank, which it breaks with: its connection, or its sign's pipe
 
@@ -54,29 +56,38 @@ def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     require_ordering()
     check_settled(run)
     detector = CloseDetector(run)
-    while _serve(run, node, host, detector):
-        log.warning("The run closed and was resumed without this feeder; starting again as a new one")
+    while why := _serve(run, node, host, detector):
+        log.warning("%s; starting again as a new one", why)
+        if why == OUTLASTED:
+            detector = CloseDetector(run)
         gc.collect()  # unmaps the rings of ranks that have gone
 
 
-def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector) -> bool:
-    """One feeder's life. Returns whether another must follow."""
+def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector) -> str:
+    """One feeder's life. Returns why another must follow, if one must."""
+
+    def on_closed() -> None:
+        # Or else the detector ends it, once the keepers have gone and cannot end the next one too.
+        if service.feeder.is_outdated or not service.outlets.goes_on():
+            real.stop()
+
     real = RealHost(run)
-    service = FeederService(real, run, node, own_address(run, host), real.stop)
+    service = FeederService(real, run, node, own_address(run, host), on_closed)
     service.outlets.watch()
     service.collect_rings()
     real.after(FOREIGN_S, service.look_for_foreign_ranks)
     _leave_at_signals(real, service.feeder, service.outlets)
     uplink = service.feeder.uplink
-    detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
+    detector.watch(real, lambda: uplink.rooted, real.stop, lambda: uplink.has_had_farewell)
     try:
         real.run()
-        for *_, sign in () if service.feeder.is_outdated else find_held_rings(run, node):
+        why = OUTDATED if service.feeder.is_outdated else OUTLASTED if service.outlets.goes_on() else ""
+        for *_, sign in () if why else find_held_rings(run, node):
             end_holder(run, sign)  # the run has closed
     finally:
         service.close()
         real.close()
-    return service.feeder.is_outdated
+    return why
 
 
 def _leave_at_signals(host: RealHost, feeder: Feeder, outlets: Outlets) -> None:

@@ -78,10 +78,6 @@ class FeederUplink(Receiver):
         host.after(host.random.uniform(0, FIRST_EVERY_S), self._heartbeat)
 
     @property
-    def searching(self) -> bool:
-        return not self.rooted and not self._stopped
-
-    @property
     def _has_hope_of_parent(self) -> bool:
         """It has a parent, or has only just asked one."""
         return self._parent is not None and (self._joined or self._silent_s <= self._every_s)

@@ -11,6 +11,7 @@ before those rows arrive, its heir gives that run an open range. journal/several
 designs.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf, nextafter
 
@@ -46,8 +47,12 @@ class ClaimedEntry:
 
 
 class RingClaims:
-    def __init__(self, first: RingReader) -> None:
-        """`first` is the reader of the simulation's own run, and has taken the ring over."""
+    def __init__(self, first: RingReader, goes_on: Callable[[], bool] = lambda: False) -> None:
+        """`first` is the reader of the simulation's own run, and has taken the ring over.
+
+        `goes_on` is asked once that run has stopped: whether the others are still to be fed.
+        """
+        self._goes_on = goes_on
         self._first, self._ring = first, Ring(first.buffer, first.geometry)
         self._marks = [AttachedMarks(first.buffer, first.geometry, n) for n in range(ring.MOST_ATTACHED)]
         self._readers: dict[RingReader, AttachedMarks | None] = {first: None}
@@ -162,7 +167,7 @@ class RingClaims:
         """Only the simulation's own run can stop the stream. One whose keepers are away asks for nothing."""
         asking = [reader for reader in self._readers if reader.is_heard and not reader.stopped]
         self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking or [self._first])
-        self._ring.header[ring.STOPPED] = int(self._first.stopped)
+        self._ring.header[ring.STOPPED] = int(self._first.stopped and not self._goes_on())
 
     def awaits(self, reader: RingReader, serial: int) -> bool:
         return serial in self._entries and reader in self._entries[serial].waiting
