@@ -1,60 +1,73 @@
-"""A training's job that starts after a simulation's end waits only for another that can come."""
+"""Whose ending a job that only trains takes for its own, and what it makes of Slurm's answers."""
 
 import itertools
+import os
+import time
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 
+from headrace.client.slurm_queue import is_any_queued
 from headrace.core.errors import HeadraceError
-from headrace.core.stored.records import Phase
-from headrace.launch.slurm.chain import coming_simulation
+from headrace.launch.slurm.allocation import GUESSED_LEFT_S, Allocation
 from headrace.launch.slurm.simulation_job import OtherJob
-from headrace.launch.starts import StartsWriter
+from headrace.launch.starts import StartsWriter, claim_simulation
 from tests.cli.test_outcome import new_run
 
-SIMULATE, TRAIN = "run/job.sbatch --only simulation", "run/job.sbatch --only=training"
-USUAL = '# sbatch job.sbatch --only simulation\nexec headrace slurm "$0" "$@"'
 
-
-@pytest.mark.parametrize(
-    ("dependency", "command", "script", "is_awaited"),
-    [
-        ("(null)", SIMULATE, USUAL, True),
-        ("after:5(unfulfilled)", SIMULATE, USUAL, True),
-        ("afterok:55(unfulfilled),afterok:3_5(unfulfilled)", SIMULATE, USUAL, True),
-        ("(null)", "(null)", "headrace slurm run --only=simulation", True),
-        ("(null)", "own.sbatch", 'headrace slurm $RUN --only "simulation"', True),
-        ("(null)", TRAIN, USUAL, False),
-        ("(null)", "other/job.sbatch --only simulation", USUAL, False),
-        ("(null)", "own.sbatch", "headrace slurm other --only simulation", False),
-        ("afterok:4(unfulfilled),afterany:5(unfulfilled)", SIMULATE, USUAL, False),
-        ("after:6(unfulfilled)", SIMULATE, USUAL, False),
-        ("singleton(unfulfilled)", SIMULATE, USUAL, False),
-        ("afterok:1(failed)", SIMULATE, USUAL, False),
-    ],
-)
-def test_which_job_is_awaited(tmp_path, dependency, command, script, is_awaited):
-    for name in ("run", "other"):
-        (new_run(tmp_path / name).directory / "job.sbatch").touch()
-    jobs = {1: ("", SIMULATE), 5: ("", TRAIN), 6: ("afterok:5(unfulfilled)", TRAIN), 7: (dependency, command)}
-    queue = "\n".join(f"{id}|{id}|{after}|headrace|{tmp_path}|{words}" for id, (after, words) in jobs.items())
-
-    def ask(*argv):
-        return queue if argv[0] == "squeue" else script
-
-    assert coming_simulation(ask, "5", tmp_path / "run", but="1") == ("7" if is_awaited else "")
-
-
-def test_an_earlier_end_holds_only_once_no_other_simulation_is_coming(tmp_path, monkeypatch):
+@pytest.fixture
+def slurm(monkeypatch):
+    """Its `jobs` are in the queue. Each look at the clock is much later than the last."""
     clock = SimpleNamespace(monotonic=itertools.count(step=100).__next__)
     monkeypatch.setattr("headrace.launch.slurm.simulation_job.time", clock)
-    StartsWriter(run := new_run(tmp_path)).note(job="1", failure="")
-    other = OtherJob(run, Mock(coming_simulation=Mock(side_effect=[HeadraceError("silent"), "3", ""])), 0.0)
-    assert [other.ending() is None for _ in range(4)] == [True, True, False, False]
+    slurm = SimpleNamespace(jobs=set(), queue=lambda: slurm.jobs)
+    return slurm
 
-    always = Mock(coming_simulation=lambda *_: "5")
-    assert OtherJob(run, always, 0.0, Phase.DRAINING).ending()
-    assert (other := OtherJob(run, always, 0.0)).ending() is None
+
+def test_an_earlier_ending_is_never_a_success_but_the_next_one_is(tmp_path, slurm):
+    StartsWriter(run := new_run(tmp_path)).note(job="1", failure="")
+    other = OtherJob(run, slurm, 0.0, earlier="1")
+    assert "--simulation-job" in other.ending().failure and not other.ending().is_for_good
+    StartsWriter(run).note(job="3")
+    with claim_simulation(tmp_path):
+        assert other.ending() is None
     StartsWriter(run).note(job="3", failure="")
-    assert other.ending()
+    assert other.ending().failure == ""
+
+
+@pytest.mark.parametrize("submitted_at", [0.0, time.time() + 1e6])
+def test_a_named_job_counts_whenever_it_ended(tmp_path, slurm, submitted_at):
+    StartsWriter(run := new_run(tmp_path)).note(job="1", failure="")
+    assert OtherJob(run, slurm, submitted_at, named="1", earlier="1").ending().failure == ""
+
+
+def test_a_named_job_is_awaited_until_slurm_says_that_it_has_gone(tmp_path, slurm):
+    other = OtherJob(run := new_run(tmp_path), slurm, 0.0, named="3", earlier="1")
+    for ended in "", "1", "2":
+        if ended:
+            StartsWriter(run).note(job=ended, failure="")
+        for slurm.jobs in {"3"}, None:
+            assert other.ending() is None
+        slurm.jobs = set()
+        assert ("job 3" in other.ending().failure) == (ended != "2")  # which has taken its place
+
+
+def answer(directory, monkeypatch, squeue):
+    for name, script in {"squeue": squeue, "scontrol": "echo $3", "sinfo": ""}.items():
+        (directory / name).write_text(f"#!/bin/sh\n{script}\n")
+        (directory / name).chmod(0o755)
+    for name, value in {"SLURM_JOB_NODELIST": "a", "SLURM_JOB_ID": "7", "PATH": str(directory)}.items():
+        monkeypatch.setenv(name, value)
+
+
+@pytest.mark.parametrize("said", ["", "echo Down for maintenance", "echo '7|N/A'", "echo '7|N/A|INVALID'"])
+def test_an_answer_that_cannot_be_read_decides_nothing(tmp_path, monkeypatch, said):
+    answer(tmp_path, monkeypatch, f"echo '7|N/A|7|N/A|0|a|1{'|N/A' * 5}'")
+    allocation = Allocation()
+    answer(tmp_path, monkeypatch, said)
+    assert (allocation.queue(), allocation.seconds_left()) == (None, GUESSED_LEFT_S)
+    assert allocation.living_nodes() == ["a"]
+    assert is_any_queued(["6"], os.getuid()) is (None if said else False)
+    for ask in Allocation, allocation.submitted_at, lambda: allocation.address("a"):
+        with pytest.raises(HeadraceError):
+            ask()

@@ -1,20 +1,33 @@
 """What a job must tell another, or its own next start, outlasts a full disk and a requeue."""
 
 import errno
+from contextlib import redirect_stdout
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, forget_stop, try_to_write
+from headrace.client.exits import (
+    STOP_FILE,
+    Exits,
+    ExitsWriter,
+    forget_stop,
+    handed_on,
+    is_launched,
+    is_stop_asked,
+    last_launch,
+    try_to_write,
+)
 from headrace.client.outcome import RunState, outcome_of
-from headrace.core.settings.run import Run
+from headrace.core.errors import HeadraceError
+from headrace.core.settings.run import NO_LOCKS_FILE, Run
 from headrace.core.stored.records import FileRef, Phase
 from headrace.launch import record, starts
 from headrace.launch.rundir import create_run
-from headrace.launch.slurm import job
-from headrace.launch.slurm.node import EXITED, NodeNotes
+from headrace.launch.slurm import job, simulation_job
+from headrace.launch.slurm.node import NodeNotes, NodeSpec
+from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.slurm.steps import Nodes
 
 FULL = OSError(errno.ENOSPC, "No space left on device")
@@ -24,13 +37,6 @@ FULL = OSError(errno.ENOSPC, "No space left on device")
 def run(tmp_path):
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
     return Run.open(tmp_path)
-
-
-def test_a_trainers_failure_is_noted_on_a_full_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(Path, "write_text", Mock(side_effect=FULL))
-    (child := Mock(starts=1, is_role=False, keeps_failing=False)).name = "trainer-0"
-    NodeNotes(tmp_path, lambda: None).conclude(child)
-    assert "trainer-0 failed" in Nodes._notes(SimpleNamespace(_directory=tmp_path), EXITED)["trainer-0"]
 
 
 def test_a_simulations_end_is_noted_once_the_disk_has_room(run, monkeypatch):
@@ -66,13 +72,25 @@ def test_a_stop_holds_for_a_job_that_had_yet_to_start(run, monkeypatch, later_s,
 
 
 @pytest.mark.parametrize("name", ["trainer-node1-0", "keeper-0"])
-def test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file(tmp_path, monkeypatch, name):
-    for method in "write_text", "touch":
-        monkeypatch.setattr(Path, method, Mock(side_effect=FULL))
+def test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file(run, tmp_path, monkeypatch, name):
+    """Whatever srun's status is, which a task that was killed on another node decides."""
+    allocation, supervisor = Mock(id="1", requeues=0, own_env={}), Mock()
+    step = Nodes(
+        supervisor, allocation, run, NodeSpec("", (), None, NodeRoles([], [], []), [], 1, *"ab", True, "1")
+    )
+    step.child.code = 137
+    monkeypatch.setattr(Path, "write_text", Mock(side_effect=FULL))
     (child := Mock(starts=1, keeps_failing=False)).name = name
-    (notes := NodeNotes(tmp_path, lambda: None)).conclude(child)
-    step = SimpleNamespace(code=notes.exit_status, _notes=lambda _: {})
-    assert [role for role in ("keeper", "trainer") if Nodes.failure(step, role)] == [name.partition("-")[0]]
+    with open(step.child.stdout, "w", closefd=False) as output, redirect_stdout(output):
+        NodeNotes(tmp_path, lambda: None).conclude(child)
+    assert [role for role in ("keeper", "trainer") if name in step.failure(role)] == [name.partition("-")[0]]
+
+
+def begin(run, allocation):
+    launch, new_job = job._first_launch(run, allocation)
+    if new_job:
+        new_job.take_over(launch, Mock(training=[]))
+    return launch
 
 
 @pytest.mark.parametrize(
@@ -90,8 +108,62 @@ def test_a_job_that_was_queued_at_a_stop_sees_it_through(run, monkeypatch, later
     (mark := run.directory / STOP_FILE).touch()
     monkeypatch.setattr(job, "phase_on_disk", lambda _: phase)
     allocation = Mock(id="2", requeues=0, submitted_at=Mock(return_value=mark.stat().st_mtime + later_s))
-    job._first_launch(run, allocation, Mock(training=[]))
+    begin(run, allocation)
     assert mark.exists() == holds
+
+
+def refuse(run, monkeypatch, number):
+    monkeypatch.setattr(job, "Allocation", lambda: Mock(id=number, requeues=0, submitted_at=lambda: 9e9))
+    monkeypatch.setattr(job, "SlurmJob", Mock(side_effect=HeadraceError("refused")))
+    monkeypatch.setattr(job, "time_limit_warnings", list)
+    with pytest.raises(HeadraceError, match="refused"):
+        job.run_job(run.directory, SimpleNamespace(only="", attach=None, training=["old.py"]))
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_refused_job_changes_nothing_for_one_that_waits(run, monkeypatch, is_stopped):
+    ExitsWriter(run, Exits(job="1", is_simulating=False)).hand_on(jobs={"1": False})
+    if is_stopped:
+        (run.directory / STOP_FILE).touch()
+    monkeypatch.setattr(job, "phase_on_disk", lambda _: Phase.DRAINING)
+    before = last_launch(run)
+    refuse(run, monkeypatch, "2")
+    assert (last_launch(run), is_stop_asked(run.directory)) == (before, is_stopped)
+
+
+def test_a_stop_holds_if_it_comes_during_a_jobs_checks(run):
+    launch, new_job = job._first_launch(run, Mock(id="1", requeues=0, submitted_at=float))
+    (run.directory / STOP_FILE).touch()
+    new_job.take_over(launch, Mock(training=[]))
+    assert is_stop_asked(run.directory)
+
+
+def test_a_refused_job_does_not_have_a_finished_simulations_job_run_again(run, monkeypatch):
+    starts.StartsWriter(run).note(job="1", failure="", finished_job="1")
+    monkeypatch.setattr(simulation_job, "Allocation", lambda: Mock(id="2"))
+    simulation_job.note_refusal(run.directory, HeadraceError("a slip"))
+    monkeypatch.setattr(simulation_job, "Allocation", lambda: Mock(id="1"))
+    monkeypatch.setattr(simulation_job, "SimulationJob", lambda *_: pytest.fail("it simulates"))
+    monkeypatch.setattr(simulation_job, "time_limit_warnings", list)
+    simulation_job.run_simulation_job(run.directory, None)
+    assert starts.read_starts(run).failure == "a slip"
+
+
+def test_a_requeued_job_remembers_which_simulation_had_finished_before_it(run):
+    for requeues, finished in enumerate("12"):
+        starts.StartsWriter(run).note(job=finished, failure="")
+        begin(run, Mock(id="5", requeues=requeues, submitted_at=float))
+        assert handed_on(run).found_finished == {"5": "1"}
+
+
+@pytest.mark.parametrize("queued", [True, None, False])
+def test_without_locks_a_job_is_at_work_until_slurm_says_otherwise(run, monkeypatch, queued):
+    monkeypatch.setattr("headrace.client.exits.was_any_queued", lambda *_: queued)
+    ExitsWriter(run, Exits(job="1"))
+    assert not is_launched(run)
+    (run.directory / NO_LOCKS_FILE).touch()
+    assert is_launched(run) == (queued is not False)
+    assert (outcome_of(run).run is RunState.RUNNING) == (queued is not False)
 
 
 def test_a_refused_job_leaves_a_run_that_was_stopped_in_its_pause_finished(run, monkeypatch):
@@ -113,4 +185,4 @@ def test_a_refused_job_leaves_a_run_that_was_stopped_in_its_pause_finished(run, 
 def test_a_requeued_job_goes_by_its_own_submission_whatever_job_came_between(run):
     for number, requeues, slurm_says, expected in ("1", 0, 10.0, 10), ("2", 0, 20.0, 20), ("1", 1, 30.0, 10):
         allocation = Mock(id=number, requeues=requeues, submitted_at=Mock(return_value=slurm_says))
-        assert job._first_launch(run, allocation, Mock(training=[])).record.lasting.submitted_at == expected
+        assert begin(run, allocation).record.lasting.submitted_at == expected

@@ -145,7 +145,7 @@ def test_a_simulations_job_that_had_left_the_queue_may_come_back(tmp_path, monke
     monkeypatch.setattr(
         "headrace.launch.slurm.simulation_job.time", SimpleNamespace(monotonic=clock.__next__)
     )
-    other = OtherJob(run, SimpleNamespace(has_left_queue=lambda id: id not in queue), 0.0)
+    other = OtherJob(run, SimpleNamespace(queue=lambda: queue), 0.0)
     StartsWriter(run).note(job="7")
     assert "job 7 ended" in other.ending().failure
     with claim_simulation(tmp_path):

@@ -53,6 +53,14 @@ def test_every_library_gets_the_users_thread_count_or_else_its_share(tmp_path, m
     assert "".join(env[variable] for variable in THREAD_VARIABLES) == threads
 
 
+def test_openmps_binding_is_for_the_ranks_unless_it_is_given_for_all(tmp_path, monkeypatch):
+    monkeypatch.setenv("OMP_PROC_BIND", "spread")
+    make = ChildFactory(tmp_path, 1, {"OMP_PLACES": "cores"})
+    children = make.process("rank-0", SLEEP, "a", is_rank=True), make.trainer("trainer-0", SLEEP, "a", 0)
+    bound = [(child.env.get("OMP_PROC_BIND"), child.env["OMP_PLACES"]) for child in children]
+    assert bound == [("spread", "cores"), (None, "cores")]
+
+
 def test_trainers_have_a_local_rank_each_and_a_newcomer_takes_one_that_is_free(tmp_path, monkeypatch):
     monkeypatch.setenv("LOCAL_RANK", "9")
     show = ["sh", "-c", "echo GPU $LOCAL_RANK; test $HEADRACE_NAME = trainer-1 || exec sleep 300"]

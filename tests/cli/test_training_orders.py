@@ -13,7 +13,6 @@ import pytest
 from headrace.client.exits import Exits, ExitsWriter
 from headrace.client.training_order import (
     order_training,
-    orders_kept_if_refused,
     read_orders,
     refuse_called_off,
 )
@@ -89,9 +88,6 @@ def test_a_job_that_joins_never_goes_back_to_a_command_that_was_replaced(machine
     assert command_to_join_with(run, team_command(2, OLD), 15) == (team_command(2, NEW), here)
     assert command_to_join_with(run, ["own"], 20) == (["own"], None)
     begin_with_own_command(run, ["newer"], 30)
-    with pytest.raises(HeadraceError), orders_kept_if_refused(run):
-        begin_with_own_command(run, ["typo"], 40)
-        raise HeadraceError("refused")
     begin_with_own_command(run, [], 50)
     assert command_to_join_with(run, OLD, 15) == (["newer"], here)
 

@@ -9,6 +9,7 @@ import threading
 import weakref
 from contextlib import ExitStack
 from types import MappingProxyType
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -24,7 +25,7 @@ from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
 from headrace.core.monitoring.metrics import MetricsHistory
 from headrace.core.settings.config import Config
-from headrace.core.settings.run import Run, create_secret, locked
+from headrace.core.settings.run import NO_LOCKS_FILE, Run, create_secret, locked
 from headrace.core.stored.records import (
     EventBatch,
     FileRef,
@@ -433,6 +434,21 @@ def test_a_keeper_that_shows_life_is_not_taken_for_a_crash(run, monkeypatch, sig
         ledger = Ledger.open(run.directory)
     assert not ledger.crashed and ledger.totals()["dropped"] == {"keep_rate": 4}
     assert Ledger.open(run.directory).totals()["dropped"]["rolled_back"] == 2
+
+
+@pytest.mark.parametrize("why", ["a job had --no-locks", "this machine has none"])
+def test_a_free_lock_shows_no_crash_where_locks_do_not_hold(run, monkeypatch, why):
+    book = Book().update(span(0, 2))
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+        run.keeper_lock(keeper).touch()
+    if "job" in why:
+        (run.directory / NO_LOCKS_FILE).touch()
+    else:
+        monkeypatch.setattr("fcntl.flock", Mock(side_effect=OSError(524, "Not supported")))
+    ledger = Ledger.open(run.directory)
+    assert not ledger.crashed and ledger.totals()["dropped"] == {"keep_rate": 4}
+    assert "unknown whether the run has crashed" in ledger.caveats[0]
 
 
 def test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number(run, keepers):

@@ -1,6 +1,9 @@
 """Tasks of an array, heterogeneous jobs, and jobs that another job submits."""
 
+import re
 import shlex
+
+import pytest
 
 from headrace.launch.slurm.allocation import Allocation
 from tests.cli.programs import SAMPLES, simulation, training
@@ -66,3 +69,16 @@ def test_a_heterogeneous_job_keeps_each_side_in_its_component_through_a_failure_
     roles = {path.stem for path in user.directory.glob("logs/[fs]*er-node?.log")}
     assert roles == {"stager-node4", "stager-node5", "feeder-node1", "feeder-node2", "feeder-node3"}
     assert user.bring_home(keepers=3).totals()["used"] == 5 * SAMPLES
+
+
+@pytest.mark.parametrize("request_", ["--gpus-per-task=1", "--gpus-per-node=4", "--gpus=8"])
+def test_trainers_get_their_whole_node_whatever_the_job_asks_for_each_rank(site, tmp_path, request_):
+    user = User(site, tmp_path, nodes=2, gpus=4)
+    # Before 23.11, sites tell their users to export the first.
+    user.edit("job.sbatch", "\npython=", "\nexport SRUN_CPUS_PER_TASK=1 OMP_PROC_BIND=spread\npython=")
+    say = "sh -c 'echo has $SLURM_CPUS_ON_NODE $CUDA_VISIBLE_DEVICES $OMP_PROC_BIND.; exec sleep 600'"
+    asked = "--nodes=2", "--ntasks-per-node=4", "--cpus-per-task=1", request_
+    options = "--simulation", say, "--ranks-per-node=4", "--training", say
+    site.run("sbatch", *asked, user.directory / "job.sbatch", *options)
+    log = user.directory / "logs/trainer-node2-0.log"
+    assert until(lambda: log.exists() and re.findall(r"has (.*?) ?\.", log.read_text())) == ["4 0,1,2,3"]

@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.allocation import parse_duration
+from headrace.launch.slurm.allocation import gpus_on_every_node, parse_duration
 from headrace.launch.slurm.placement import place, trainers_last
 
 
@@ -31,6 +31,15 @@ def test_the_scripts_node_simulates_and_a_heterogeneous_job_says_by_size_which_c
     for components in (["a", "b", "c"], ["a", "ab"], ["ab", "cd"]):
         with pytest.raises(HeadraceError, match="heterogeneous"):
             trainers(components, "a", 1)
+
+
+def test_a_step_asks_for_as_many_gpus_as_each_of_its_own_jobs_nodes_has():
+    nodes = {"7": ["gpu:4(IDX:0-3)", "gpu:a100:2(IDX:0,2),nic:1(IDX:0),gpu:v100:1(IDX:1)"], "71": [""]}
+    details = "\n\n".join(
+        f"JobId={job} JobName=a" + "".join(f"\n     Nodes=n CPU_IDs=0 Mem=0 GRES={gres}" for gres in its)
+        for job, its in nodes.items()
+    )
+    assert [gpus_on_every_node(details, job) for job in ("7", "71", "8")] == [3, 0, 0]
 
 
 def test_the_time_left_is_read_in_each_of_its_forms():

@@ -24,9 +24,10 @@ import msgspec
 from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
+from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
-from headrace.core.settings.run import Run, is_held
+from headrace.core.settings.run import Run, are_locks_seen, is_held
 from headrace.core.stored.migrations import former_launch_marks
 from headrace.core.stored.records import FileRef
 
@@ -42,6 +43,8 @@ class Lasting(msgspec.Struct, frozen=True):
     jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
     submitted_at: float = 0.0  # the latest to start, by the time of day. Slurm forgets it at a requeue.
     submissions: dict[str, float] = {}  # the same, for each of them
+    # For each of them, the simulation's job that had finished when it first started, if any.
+    found_finished: dict[str, str] = {}
     stopped_at: float = 0.0  # the latest stop that a launch has since undone
 
 
@@ -101,9 +104,7 @@ class ExitsWriter:
 
     def withdraw(self) -> None:
         """This launch has started nothing, so the record of the one before holds."""
-        before = self.before or Exits()
-        was_stopped = self.lasting.jobs.get(before.job)  # which is looked up by the record's job
-        self.exits = before if was_stopped else replace(before, job=self.exits.job or before.job)
+        self.exits = self.before or Exits()
         self._write()
         self.exits, self.unwritten = replace(self.exits, final=True), None
 
@@ -137,6 +138,16 @@ def last_launch(run: Run) -> Exits | None:
     return None
 
 
+def is_launched(run: Run) -> bool:
+    """Whether a launcher is at work. Where its lock may not be seen, a job is until Slurm says otherwise."""
+    if is_held(lock := run.directory / LAUNCHER_LOCK):
+        return True
+    exits = None if are_locks_seen(run.directory, lock) else last_launch(run)
+    if not exits or not exits.job or exits.final:
+        return False
+    return was_any_queued(run.directory, [exits.job], exits.cluster, QUEUE_AGE_S) is not False
+
+
 def note_unseen_close(run: Run) -> None:
     """For a job that was requeued: if the run closed just as it was killed, its record answers for that."""
     if (recorded := last_launch(run)) and (exits := with_unseen_close(recorded, last_close(run))) != recorded:
@@ -145,7 +156,7 @@ def note_unseen_close(run: Run) -> None:
 
 def note_keeper_without_launcher(run: Run) -> None:
     """For a keeper that is started by hand: a dead launcher does not answer for any close that is to come."""
-    exits = None if is_held(run.directory / LAUNCHER_LOCK) else last_launch(run)
+    exits = None if is_launched(run) else last_launch(run)
     if exits and not (exits.close or exits.taken_over):
         ExitsWriter(run, replace(with_unseen_close(exits, last_close(run)), taken_over=True))
 
@@ -165,7 +176,7 @@ def answering_for(close: FileRef | None, latest: Exits) -> Exits | None:
 
 def is_being_reopened(run: Run) -> bool:
     """Whether a launcher is about to undo the close that the disks show."""
-    exits = last_launch(run) if is_held(run.directory / LAUNCHER_LOCK) else None
+    exits = last_launch(run) if is_launched(run) else None
     return exits is not None and is_reopening(exits, last_close(run))
 
 
@@ -184,20 +195,22 @@ def ask_launchers_to_stop(run: Run) -> None:
             ) from None
 
 
-def is_stop_asked(directory: Path, since: float = 0.0) -> bool:
+def stop_asked_at(directory: Path) -> float | None:
     with contextlib.suppress(OSError):
-        return (directory / STOP_FILE).stat().st_mtime >= since
-    return False
+        return (directory / STOP_FILE).stat().st_mtime
+    return None
+
+
+def is_stop_asked(directory: Path, since: float = 0.0) -> bool:
+    return (asked_at := stop_asked_at(directory)) is not None and asked_at >= since
 
 
 def forget_stop(run: Run) -> None:
     """For a new launch, which holds the lock. The stop still holds for jobs that are in Slurm's queue."""
-    if not is_stop_asked(run.directory):
+    if (asked_at := stop_asked_at(run.directory)) is None:
         return
     if (lasting := handed_on(run)).jobs:
-        lasting = replace(lasting, jobs=dict.fromkeys(lasting.jobs, True))
-        with contextlib.suppress(OSError):
-            lasting = replace(lasting, stopped_at=(run.directory / STOP_FILE).stat().st_mtime)
+        lasting = replace(lasting, jobs=dict.fromkeys(lasting.jobs, True), stopped_at=asked_at)
         try_to_write(run.directory / EXITS_FILE, replace(last_launch(run) or Exits(), lasting=lasting))
     with contextlib.suppress(OSError):
         (run.directory / STOP_FILE).unlink()

@@ -15,20 +15,18 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import (
-    LAUNCHER_LOCK,
     Exits,
     answering_for,
     handed_on,
+    is_launched,
     is_reopening,
     is_stop_asked,
     last_launch,
     with_unseen_close,
 )
-from headrace.client.slurm_queue import was_any_queued
-from headrace.core.settings.run import Run, is_held
+from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
+from headrace.core.settings.run import Run
 from headrace.core.stored.records import FileRef, Phase
-
-QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
 
 KILLED = "it was killed before it had seen its programs exit"
 CUT_SHORT = "its launcher closed the run before the simulation had finished"
@@ -80,7 +78,7 @@ def outcome_of(
     run: Run, queue_age_s: float = QUEUE_AGE_S, apart: SimulationApart | None = None
 ) -> RunOutcome:
     # A launcher writes its record before it moves the run on, and before it lets go of the lock.
-    pointer, was_launched = latest_pointer(run), is_held(lock := run.directory / LAUNCHER_LOCK)
+    pointer, was_launched = latest_pointer(run), is_launched(run)
     record = last_launch(run)
     lasting = (record and record.lasting) or handed_on(run)
     if (later := latest_pointer(run)) and pointer and later.phase is not pointer.phase:
@@ -96,7 +94,7 @@ def outcome_of(
         close=pointer.segment if pointer and pointer.phase is Phase.CLOSED else None,
         record=record,
         goes_on=lasting.goes_on,
-        is_launched=was_launched or is_held(lock),
+        is_launched=was_launched or is_launched(run),
         is_stop_asked=is_stop_asked(run.directory) or bool(record and lasting.jobs.get(record.job)),
         is_queued=is_queued,
         apart=apart,

@@ -13,14 +13,27 @@ from pathlib import Path
 import msgspec
 
 ANSWER_S = 10.0
+QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
 ANSWER_FILE = "logs/queue.json"
+
+
+def queued_jobs(user: int) -> set[str] | None:
+    """The ids of that user's jobs that run or wait. None if Slurm gives no answer that can be read."""
+    with suppress(OSError, subprocess.SubprocessError):
+        said = _ask("squeue", "--all", f"--user={user}", "--noheader", "--format=%A")
+        ids = re.sub(r"(?m)^CLUSTER: .*", "", said).split()  # a heading, under SLURM_CLUSTERS
+        if all(map(str.isdecimal, ids)):
+            return set(ids)
+    return None
 
 
 def is_any_queued(jobs: Collection[str], user: int, cluster: str = "") -> bool | None:
     """Whether one of that user's jobs runs or waits. None if that cluster's Slurm does not answer here."""
+    if (queued := queued_jobs(user)) is None:
+        return None
+    if queued.intersection(jobs):
+        return True
     with suppress(OSError, subprocess.SubprocessError):
-        if set(jobs) & set(_ask("squeue", "--all", f"--user={user}", "--noheader", "--format=%A").split()):
-            return True
         its_name = rf"(?m)^ClusterName\s*= {re.escape(cluster)}$"
         if not cluster or re.search(its_name, _ask("scontrol", "show", "config")):
             return False

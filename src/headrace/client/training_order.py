@@ -175,23 +175,6 @@ def forget_orders(run: Run, relaunch: Relaunch | None) -> None:
     _path(run).unlink(missing_ok=True)
 
 
-@contextmanager
-def orders_kept_if_refused(run: Run) -> Iterator[None]:
-    """A job that is refused must leave the latest command to one that waits in the queue."""
-    orders, relaunch = [], None
-    with suppress(HeadraceError):
-        orders = read_orders(run)
-        relaunch = read_relaunch(run)
-    try:
-        yield
-    except HeadraceError:
-        if orders:
-            try_to_write(_path(run), orders)
-        if relaunch:
-            try_to_write(_relaunch_path(run), relaunch)
-        raise
-
-
 def _sole_command(run: Run) -> AbstractContextManager[object]:
     return locked(run.directory / ORDERS_DIRECTORY / "lock", "wait for the other `headrace retrain` to end")
 

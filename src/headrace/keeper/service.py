@@ -17,7 +17,16 @@ from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.config import check_keeper_hosts
-from headrace.core.settings.run import PinnedRun, Run, check_settled, is_held, locked, node_name, settle
+from headrace.core.settings.run import (
+    PinnedRun,
+    Run,
+    check_has_locks,
+    check_settled,
+    is_held,
+    locked,
+    node_name,
+    settle,
+)
 from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
@@ -74,6 +83,7 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
     start_logging("keeper", f"{index}@{node_name()}")
     # On a shared file system, this keeper's earlier self may still be running on another machine.
     with locked(run.keeper_lock(index), "stop the keeper that has it") as held:
+        check_has_locks(run.keeper_lock(index))
         own = PinnedRun.around(run, index)
         _check_held(run, index, own.home, held)
         check_not_moved(run, index)

@@ -18,6 +18,9 @@ from headrace.core.stored.records import FileRef
 from headrace.launch.supervisor import Child
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
+# These are for a simulation whose ranks each have cores of their own. A machine's trainers and roles share
+# all of its cores, so OpenMP would bind every one of them to the first.
+BINDING_VARIABLES = ("OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY", "KMP_AFFINITY")
 # A launcher keeps this file in the run directory until the simulation's processes have exited. Until then
 # its keepers leave the stream open, as a rank that has closed one Producer may open another. It is a file
 # because a launcher may have no route to the keepers, and because a keeper that takes over must know too.
@@ -58,7 +61,9 @@ class ChildFactory:
         child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank), "HEADRACE_JOB": self.job}
         return child
 
-    def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
+    def process(
+        self, name: str, argv: list[str], node: str, is_role: bool = False, is_rank: bool = False
+    ) -> Child:
         # The others must follow a user's OMP_NUM_THREADS, since each library prefers its own variable.
         asked = {**os.environ, **self.env}.get("OMP_NUM_THREADS", "").partition(",")[0]
         threads = asked or str(1 if is_role else max(1, self.threads))
@@ -69,6 +74,7 @@ class ChildFactory:
             "HEADRACE_NAME",
             JOINED_VARIABLE,
             MEMBER_VARIABLE,
+            *(() if is_rank else BINDING_VARIABLES),
         ):
             env.pop(inherited, None)
         env |= {**self.env, "HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}

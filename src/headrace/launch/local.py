@@ -27,6 +27,7 @@ from headrace.launch.move import give_keepers, note_format
 from headrace.launch.record import Launch
 from headrace.launch.rundir import (
     Settings,
+    check_keepers_have_locks,
     check_not_live,
     claim_directory,
     claim_secret,
@@ -298,6 +299,7 @@ class LocalRun:
             create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
         give_keepers(Run.open(self.directory), self._keepers, exits)
         check_settled(opened := Run.open(self.directory))
+        check_keepers_have_locks(opened)
         check_formats(opened)
         note_format(opened)
         exits.enter_context(claim_secret(opened))

@@ -301,7 +301,7 @@ class LocalLauncher(Launcher):
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")
         at_once = spec.ranks * spec.at_once
         node = f"feeder-{(slot * spec.ranks + rank) * spec.feeders // at_once}"
-        child = self._make.process(name, [*spec.simulation], node=node)
+        child = self._make.process(name, [*spec.simulation], node=node, is_rank=True)
         child.env["HEADRACE_RANKS"] = str(spec.ranks)
         child.env.setdefault(NODES_VARIABLE, str(spec.feeders))
         child.env.setdefault(RANKS_VARIABLE, str(-(-at_once // spec.feeders)))

@@ -15,7 +15,7 @@ import tomlkit
 
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
-from headrace.core.settings.run import Run, check_settled, locked
+from headrace.core.settings.run import Run, check_has_locks, check_settled, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
@@ -85,6 +85,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
     with ExitStack() as exits:
         for index in range(max(count, len(keepers))):
             exits.enter_context(locked(run.keeper_lock(index), "stop its keeper first", patience_s))
+            check_has_locks(run.keeper_lock(index))
         check_keeper_count(run)
         if begun := has_begun(run):
             check_directories(run)

@@ -118,6 +118,11 @@ class Launch:
         if not self.record.exits.final:
             self._withdraws()
 
+    def refuse(self) -> None:
+        """It will start nothing, so the record of any launch before it holds."""
+        if self.record.before:
+            self.record.withdraw()
+
     def _withdraws(self) -> bool:
         """A launch that never opened the run leaves the verdict on the one before as it was."""
         if unopened := self.earlier_close is not None and self.phase is None:

@@ -18,7 +18,7 @@ from headrace.client.exits import LAUNCHER_LOCK
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.settings.config import Config, check_keeper_hosts, parse_config
-from headrace.core.settings.run import Run, check_path, create_secret, is_held, locked
+from headrace.core.settings.run import Run, check_has_locks, check_path, create_secret, is_held, locked
 from headrace.core.stored.migrations import FORMAT
 from headrace.transport.keepers import ask
 from headrace.transport.local import count_ours
@@ -101,6 +101,13 @@ def claim_secret(run: Run) -> AbstractContextManager[object]:
             "wait for it to end, or give this one a new secret and, by `headrace move`, other ports."
         )
     return claim
+
+
+def check_keepers_have_locks(run: Run) -> None:
+    """For a launcher that has claimed the directory. A keeper's own may be a link to another file system."""
+    for index in range(len(run.config.run.keepers)):
+        is_there = run.keeper_directory(index).exists()
+        check_has_locks(run.keeper_lock(index) if is_there else run.directory / LAUNCHER_LOCK)
 
 
 def check_not_live(run: Run) -> None:

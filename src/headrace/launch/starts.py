@@ -31,6 +31,7 @@ class Starts(msgspec.Struct, frozen=True):
     restarts: dict[str, int] = {}  # the next HEADRACE_RESTARTS of "simulation" or "member-N", unless it is 0
     job: str = ""  # Slurm's id, if the simulation was last run by a job of its own
     failure: str | None = None  # of that job's simulation: empty if it has finished, and None until it ends
+    finished_job: str = ""  # the latest whose simulation finished. If it is requeued, it has nothing to do.
     members: int = 0  # of that job's ensemble
     submitted_at: float = 0.0  # that job, by the time of day. Slurm forgets it at a requeue.
     checked_under: tuple[str, ...] = ()  # the keepers whose ledger last bore out the finished members

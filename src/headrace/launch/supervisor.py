@@ -71,6 +71,7 @@ class Child:
     env_of_start: Callable[[int], dict[str, str]] = lambda restarts: {}  # added to `env`
     may_restart: Callable[[], bool] = lambda: True  # now; if not, it is asked again later
     cwd: str | None = None
+    stdout: int | None = None  # a descriptor, if that is not to go to its log
     mark: str = ""  # by which the processes that it starts are found. The default is its first name.
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
@@ -288,7 +289,7 @@ class Supervisor:
                 env=env,
                 cwd=child.cwd,
                 stdin=subprocess.DEVNULL,
-                stdout=output,
+                stdout=output if child.stdout is None else child.stdout,
                 stderr=output,
                 process_group=0,
             )

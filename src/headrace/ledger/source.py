@@ -20,7 +20,7 @@ from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Ask, FileChunk, WantFile
 from headrace.core.settings.attachments import Endings, ended_before
 from headrace.core.settings.config import MB
-from headrace.core.settings.run import Run, check_settled, is_held
+from headrace.core.settings.run import NO_LOCKS_FILE, Run, are_locks_seen, check_settled, is_held
 from headrace.core.stored import migrations
 from headrace.core.stored.archive import Archive, Manifest
 from headrace.core.stored.records import (
@@ -168,7 +168,11 @@ class Source:
         self._refusal = replies.refusal
         # A keeper may go on if it is frozen, refuses this reader, or has an address that means nothing here.
         self.silent |= self.down and any(is_held(run.keeper_lock(index)) for index in everyone)
-        self.crashed = self.down and not self.silent and not replies.refusal
+        seems_crashed = self.down and not self.silent and not replies.refusal
+        self.crashed = seems_crashed and all(
+            are_locks_seen(run.directory, run.keeper_lock(i)) for i in everyone
+        )
+        self._lacks_locks = seems_crashed and not self.crashed
         if not self.is_leaders:
             check_formats(run)
         marks = [] if self.is_leaders else marks_in_sight(run)  # first, in case the run is going on
@@ -265,6 +269,12 @@ class Source:
         if self.crashed and not is_closed:
             said.append(
                 "No keeper is up and the run has not closed, so it is read as crashed: see docs/ledger.md."
+            )
+        elif self._lacks_locks and not is_closed:
+            said.append(
+                "No keeper answers, and this file system's locks cannot show whether one runs elsewhere. So "
+                "it is unknown whether the run has crashed, and it is read as a run that goes on. If no job "
+                f"of it runs, read it where locks work, without the file `{NO_LOCKS_FILE}`."
             )
         elif not self.is_leaders and not is_closed:
             said.append(

@@ -14,7 +14,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from headrace.client.exits import Exits
-from headrace.client.outcome import QUEUE_AGE_S, outcome_of
+from headrace.client.outcome import outcome_of
+from headrace.client.slurm_queue import QUEUE_AGE_S
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.monitoring.metrics import Coverage, MetricsHistory

@@ -27,6 +27,7 @@ from headrace.core.stored.checksums import seal_json
 MIN_SECRET_BYTES = 16
 
 RETRY_S = 0.2
+NO_LOCKS_FILE = "no-locks"  # left by a job with --no-locks: a lock that seems free may be held elsewhere
 
 
 @dataclass(frozen=True)
@@ -324,6 +325,29 @@ def is_held(path: Path) -> bool:
     with contextlib.suppress(OSError), path.open("rb") as lock:
         return not _try(lock.fileno(), fcntl.LOCK_SH)
     return False
+
+
+def check_has_locks(path: Path) -> None:
+    """For a keeper's directory, by a file in it. Without locks, etcd fails as if its data were damaged."""
+    if error := _lock_error(path):
+        raise HeadraceError(
+            f"The file system of {path.parent} has no locks (flock: {error.strerror}), which the keepers "
+            "need: copy the run as it is to another, or on Lustre ask for the `flock` mount option."
+        )
+
+
+def are_locks_seen(directory: Path, lock: Path) -> bool:
+    """Whether that lock of the run in `directory` is free on every machine, if it is free on this one."""
+    return not (os.path.exists(directory / NO_LOCKS_FILE) or _lock_error(lock))
+
+
+def _lock_error(path: Path) -> OSError | None:
+    with contextlib.suppress(OSError), path.open("rb") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as error:
+            return None if isinstance(error, BlockingIOError) else error
+    return None
 
 
 def _try(descriptor: int, how: int = fcntl.LOCK_EX) -> bool:

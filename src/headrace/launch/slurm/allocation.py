@@ -2,15 +2,16 @@
 
 import os
 import re
+import shlex
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
+from itertools import product
 from pathlib import Path
 
-from headrace.client.slurm_queue import is_any_queued
+from headrace.client.slurm_queue import queued_jobs
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.chain import coming_simulation
+from headrace.launch.children import BINDING_VARIABLES
 
 ANSWER_S = 120.0
 HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
@@ -27,9 +28,22 @@ UNSET = "N/A"
 # the job without being told. The rest can only be those of a step from which this job was submitted.
 UNWANTED = re.compile(
     r"SLURM_(NTASKS.*|NPROCS|TASKS_PER_NODE|DISTRIBUTION|MEM_PER_(CPU|GPU|NODE))(_(HET|PACK)_GROUP_\d+)?"
-    r"|SQUEUE_.*|PMIX?_(RANK|SIZE)|OMPI_COMM_WORLD_.*"
+    r"|(SQUEUE|SINFO|SCANCEL)_.*|PMIX?_(RANK|SIZE)|OMPI_COMM_WORLD_.*"
 )
+# What the job asks for each of the simulation's ranks. srun would give Headrace's one task on a node no more.
+FOR_RANKS = re.compile(
+    r"(SLURM|SRUN)_(CPUS_PER_(TASK|GPU)|GPUS(_PER_(TASK|SOCKET|NODE))?|TRES_PER_TASK|(GPU|TRES)_BIND)"
+    r"(_(HET|PACK)_GROUP_\d+)?|" + "|".join(BINDING_VARIABLES)
+)
+# The forms of the fields that are read as numbers. A time is in seconds, by SLURM_TIME_FORMAT.
+FORMS = {
+    "JobID": r"\d+",
+    "RestartCnt": r"\d+",
+    "SubmitTime": r"\d+",
+    "TimeLeft": r"(\d+-)?\d+(:\d+)+|UNLIMITED",
+}
 IS_LOCKED = 'flock --nonblock --conflict-exit-code=99 9 9>>"$1"; [ $? = 99 ]'
+TRIVIAL_TASK = "--mpi=none", "--cpu-bind=none", "--gres=none", "--output=all"
 PASSED, FAILED = "headrace-check-passed", "headrace-check-failed"
 
 
@@ -40,8 +54,7 @@ class Allocation:
             raise HeadraceError("This is not a Slurm job: submit the run's job.sbatch with `sbatch`.")
         self.id = job or os.environ["SLURM_JOB_ID"]
         self.env = {name: value for name, value in os.environ.items() if not UNWANTED.fullmatch(name)}
-        if not (rows := self._rows(*FIELDS, *RESOURCE_FIELDS)):
-            raise HeadraceError(f"Slurm is not running job {self.id}: submit the run's job.sbatch again.")
+        rows = self._rows(*FIELDS, *RESOURCE_FIELDS)
         first = rows[0]
         inherited = tuple(inherited_prefixes(self.env, first))
         self.env = {name: value for name, value in self.env.items() if not f"{name}=".startswith(inherited)}
@@ -51,6 +64,11 @@ class Allocation:
         self._name = f"{first['ArrayJobID']}_{first['ArrayTaskID']}" if is_task else self.id
         self.components = [self._expand(row["NodeList"]) for row in rows]  # several, if it is heterogeneous
         self.nodes = [node for component in self.components for node in component]
+
+    @property
+    def own_env(self) -> dict[str, str]:
+        """For Headrace's own steps, as `env` is for the simulation's."""
+        return {name: value for name, value in self.env.items() if not FOR_RANKS.fullmatch(name)}
 
     def living_nodes(self) -> list[str]:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
@@ -69,33 +87,39 @@ class Allocation:
             rows = self._rows("TimeLeft", timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
-        limited = (row["TimeLeft"] for row in rows if ":" in row["TimeLeft"])  # and not UNLIMITED, say
+        limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
         return min(map(parse_duration, limited), default=float("inf"))
 
     def submitted_at(self) -> float:
         """The end of the second in which the job was submitted or, if it has been, last requeued."""
-        return 1.0 + max((int(row["SubmitTime"]) for row in self._rows("SubmitTime")), default=0)
+        return 1.0 + max(int(row["SubmitTime"]) for row in self._rows("SubmitTime"))
 
-    def has_left_queue(self, job: str) -> bool:
-        """Whether another job of this user's is neither running nor waiting. False if Slurm is silent."""
-        return is_any_queued([job], os.getuid()) is False
-
-    def coming_simulation(self, run: Path, but: str) -> str:
-        return coming_simulation(partial(self._ask, timeout_s=HURRIED_ANSWER_S), self.id, run, but)
+    def queue(self) -> set[str] | None:
+        """This user's jobs that run or wait. None if that is unknown: a true answer has this job in it."""
+        queued = queued_jobs(os.getuid())
+        return queued if queued and self.id in queued else None
 
     def script(self) -> Path | None:
         """The file that was submitted, if there was one and it is still there."""
-        # Its path may have spaces, and its arguments may follow.
+        # Its path may have spaces, and before Slurm 23.02 its arguments follow.
         words = [word for row in self._rows("Command")[:1] for word in row["Command"].split(" ")]
         paths = (Path(" ".join(words[:length])) for length in range(len(words), 0, -1))
         return next((path for path in paths if path.is_absolute() and os.path.isfile(path)), None)
 
     def address(self, node: str) -> str:
         by_partition = self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o")
+        if not by_partition:
+            raise HeadraceError(f"`sinfo` gives no address for {node}: say how to form it, with --address.")
         return by_partition.split()[0]
 
-    def srun(self, name: str, nodes: Sequence[str], tasks_per_node: int, *rest: str) -> list[str]:
-        """A step's command. `rest` has any more options, and the tasks' command. Steps share their nodes."""
+    def srun(
+        self, name: str, nodes: Sequence[str], tasks_per_node: int, *rest: str, takes_gpus: bool = False
+    ) -> list[str]:
+        """A step's command. `rest` has any more options, and the tasks' command. Steps share their nodes.
+
+        `takes_gpus` is for a step on every node, whose one task there is to have that node's GPUs.
+        """
+        gpus = self._gpu_options() if takes_gpus else [[]] * len(self.components)
         argv, wanted = list[str](), set(nodes)
         for index, component in enumerate(self.components):
             if its := [node for node in component if node in wanted]:
@@ -109,6 +133,7 @@ class Allocation:
                     f"--nodes={len(its)}",
                     f"--ntasks={len(its) * tasks_per_node}",
                     f"--ntasks-per-node={tasks_per_node}",
+                    *gpus[index],
                     *rest,
                 ]
         return argv
@@ -132,13 +157,28 @@ class Allocation:
     def cancel(self) -> None:
         self._ask("scancel", self._name)
 
+    def _gpu_options(self) -> list[list[str]]:
+        """For each component. A step that asks for no GPUs repeats the job's request.
+
+        Unless that is by the node, a step with one task on each would then get as few as one.
+        """
+        fields, options = ("tres-per-task", "tres-per-socket", "tres-per-job"), []
+        for row in self._rows(*fields):
+            count = 0
+            if any("gpu" in row[field] for field in fields):
+                count = gpus_on_every_node(
+                    self._ask("scontrol", "-d", "show", "job", row["JobID"]), row["JobID"]
+                )
+            options.append([f"--gpus-per-node={count}"] if count else [])
+        return options
+
     def _check_on_each_node(self, problem: str, test: str, path: os.PathLike[str]) -> None:
         """Run a test on every node.
 
         Each must report its result, since srun also exits with 0 if it launched nothing.
         """
         script = f"{test} && echo {PASSED} || echo {FAILED}"
-        task = "--mpi=none", "--output=all", "sh", "-c", script, "sh", os.fspath(path)
+        task = *TRIVIAL_TASK, "sh", "-c", script, "sh", os.fspath(path)
         done = self._run(*self.srun("check", self.nodes, 1, *task))
         if FAILED in done.stdout:
             raise HeadraceError(problem)
@@ -151,9 +191,12 @@ class Allocation:
         argv = "squeue", "--all", "--noheader", f"--jobs={self.id}", f"--Format={':|,'.join(fields)}:"
         lines = self._ask(*argv, timeout_s=timeout_s).splitlines()
         rows = (dict(zip(fields, line.split("|", len(fields) - 1), strict=False)) for line in lines)
-        ours = (
-            row for row in rows if self.id in (row["JobID"], row.get("HetJobID"))
-        )  # no sibling in an array
+        # No sibling in an array.
+        if not (ours := [row for row in rows if self.id in (row["JobID"], row.get("HetJobID"))]):
+            raise HeadraceError(f"`squeue` does not show job {self.id}: submit the run's job.sbatch again.")
+        for row, field in product(ours, fields):
+            if field not in row or not re.fullmatch(FORMS.get(field, ".*"), row[field]):
+                raise HeadraceError(f"Cannot read the {field} in `{shlex.join(argv)}`: check Slurm.")
         return sorted(ours, key=lambda row: int(row["JobID"]))
 
     def _ask(self, *argv: str, timeout_s: float = ANSWER_S) -> str:
@@ -161,7 +204,7 @@ class Allocation:
 
     def _run(self, *argv: str, timeout_s: float = ANSWER_S) -> subprocess.CompletedProcess[str]:
         try:
-            env = self.env | {"SLURM_TIME_FORMAT": "%s"}
+            env = self.own_env | {"SLURM_TIME_FORMAT": "%s"}
             done = subprocess.run(argv, env=env, capture_output=True, text=True, timeout=timeout_s)
         except (OSError, subprocess.TimeoutExpired) as error:
             raise HeadraceError(f"`{argv[0]}` did not answer ({error}): check Slurm.") from None
@@ -192,6 +235,14 @@ def inherited_prefixes(env: Mapping[str, str], job: Mapping[str, str]) -> Iterat
         yield "SLURM_RESTART_COUNT="
     if "SLURM_STEP_ID" in env:  # a batch script has none of its own
         yield from ("SLURM_STEP", "SLURM_CPU_BIND", "SLURM_MEM_BIND")
+
+
+def gpus_on_every_node(details: str, job: str) -> int:
+    """From `scontrol -d show job`, which also shows a job's siblings and other components."""
+    own = next((part for part in details.split("\n\n") if part.startswith(f"JobId={job} ")), "")
+    by_node = re.findall(r"(?m)^ +Nodes=.* GRES=(.*)", own)  # such as gpu:a100:2(IDX:0,2),nic:1(IDX:0)
+    counts = (re.findall(r"\bgpu:(?:[^:(,]+:)?(\d+)\(", gres) for gres in by_node)
+    return min((sum(map(int, each)) for each in counts), default=0)
 
 
 def parse_duration(text: str) -> int:

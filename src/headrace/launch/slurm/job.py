@@ -36,11 +36,11 @@ from headrace.client.exits import (
     is_stop_asked,
     last_launch,
     note_unseen_close,
+    stop_asked_at,
 )
-from headrace.client.training_order import orders_kept_if_refused
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.settings.run import Run, check_settled
+from headrace.core.settings.run import NO_LOCKS_FILE, Run, check_settled
 from headrace.core.stored.records import Phase
 from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
@@ -58,14 +58,14 @@ from headrace.launch.members import MemberQueue
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.launch.reaper import IDLE_S, LateStarts
 from headrace.launch.record import Launch
-from headrace.launch.rundir import claim_directory, create_run, free_keepers
+from headrace.launch.rundir import check_keepers_have_locks, claim_directory, create_run, free_keepers
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import NodeSpec, this_node
 from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
 from headrace.launch.slurm.shell import LOCKS_S, JobShell, Options, requeue, time_limit_warnings
 from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
-from headrace.launch.starts import claim_simulation
+from headrace.launch.starts import claim_simulation, read_starts
 from headrace.launch.supervisor import Supervisor
 from headrace.launch.trainers import begin_with_own_command, command_after_requeue
 from headrace.transport.keepers import ask
@@ -89,22 +89,24 @@ def run_job(directory: Path, options: Options) -> None:
             return log.info("The run was stopped while this job was in the queue")
         for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
             exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
-        if not options.only:
-            forget_attachment(run)
         attachment = exits.enter_context(closing(Attachment(run, first))) if first else None
         supervisor = exits.enter_context(closing(Supervisor()))
-        refusable = exits.enter_context(ExitStack())
-        refusable.enter_context(orders_kept_if_refused(run))
-        launch = _first_launch(run, allocation, options)
+        launch, new_job = _first_launch(run, allocation)
         while True:
             exits.callback(launch.leave)
-            if launch.earlier_close and not _goes_on(launch):
+            if launch.earlier_close and not (new_job.goes_on if new_job else _goes_on(launch)):
                 launch.leave()
                 log.info("The run has ended, so this job has nothing more to do")
                 exits.close()  # while the lock is held, a killed job's record looks like a live one's
                 return _check_succeeded(run)
-            job = SlurmJob(launch, options, allocation, supervisor, warnings, attachment)
-            refusable.close()
+            try:
+                job = SlurmJob(launch, options, allocation, supervisor, warnings, attachment)
+            except (HeadraceError, OSError):
+                launch.refuse()
+                raise
+            if new_job:
+                new_job.take_over(launch, options)
+            job.start()
             job.run_to_close()
             if failure := job.lifecycle.gave_up:
                 job.finish(failure)
@@ -116,7 +118,7 @@ def run_job(directory: Path, options: Options) -> None:
             if job.is_over:
                 return _check_succeeded(launch.run, launch.record.exits)
             log.info("That was the end of an earlier job; going on")
-            launch = Launch(run := Run.open(directory), allocation.id)
+            launch, new_job = Launch(run := Run.open(directory), allocation.id), None
 
 
 def _was_stopped_in_queue(run: Run, allocation: Allocation) -> bool:
@@ -128,32 +130,58 @@ def _was_stopped_in_queue(run: Run, allocation: Allocation) -> bool:
     return stopped_at >= (since := allocation.submitted_at()) or is_stop_asked(run.directory, since)
 
 
-def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
-    earlier, jobs, path = last_launch(run), handed_on(run).jobs, run.directory / EXITS_FILE
+class NewJob:
+    """A job that has not run before, and what it changes for the jobs that wait in the queue."""
+
+    def __init__(self, run: Run, allocation: Allocation) -> None:
+        self._id = allocation.id
+        self._submitted_at = allocation.submitted_at()
+        self._stop_asked_at = stop_asked_at(run.directory)
+        self._has_run_begun = phase_on_disk(run) is not None
+        was_queued = self._id not in handed_on(run).jobs and is_stop_asked(run.directory, self._submitted_at)
+        # One that was in the queue at a stop only sees that stop through, as a requeued job does.
+        self.goes_on = not (was_queued and self._has_run_begun)
+        starts = read_starts(run)
+        self._found_finished = starts.job if starts.failure == "" else ""
+
+    def take_over(self, launch: Launch, options: Options) -> None:
+        """Call it only once every check has passed: a job that is refused must change nothing."""
+        run = launch.run
+        if self.goes_on:
+            if stop_asked_at(run.directory) == self._stop_asked_at:  # a stop during the checks holds
+                forget_stop(run)
+            begin_with_own_command(run, options.training, self._submitted_at, self._id)
+        before = handed_on(run)
+        jobs = dict([*before.jobs.items(), (self._id, False)][-MOST_JOBS:])
+        times = before.submissions | {self._id: self._submitted_at}
+        found = before.found_finished | {self._id: self._found_finished}
+        launch.record.hand_on(
+            jobs=jobs,
+            # A run that the disks call running may be draining in etcd, and that close is not this job's.
+            goes_on=self._has_run_begun,
+            submitted_at=self._submitted_at,
+            submissions={job: at for job, at in times.items() if job in jobs},
+            found_finished={job: other for job, other in found.items() if other and job in jobs},
+            stopped_at=before.stopped_at,
+        )
+
+
+def _first_launch(run: Run, allocation: Allocation) -> tuple[Launch, NewJob | None]:
+    earlier, lasting, path = last_launch(run), handed_on(run), run.directory / EXITS_FILE
     if earlier is None and path.exists():
         raise HeadraceError(
             f"{path} is unreadable, so the run may have ended: mend it, or delete it to go on."
         )
     # Slurm may requeue a job that has never run, and that is a new one too.
-    if is_new := not (allocation.requeues and allocation.id in jobs):
-        submitted_at = allocation.submitted_at()
-        # One that was in the queue at a stop only sees that stop through, as a requeued job does.
-        was_queued = allocation.id not in jobs and is_stop_asked(run.directory, submitted_at)
-        if not (was_queued and phase_on_disk(run) is not None):
-            forget_stop(run)
-            begin_with_own_command(run, options.training, submitted_at, allocation.id)
-    elif earlier and earlier.job == allocation.id:
+    if not (allocation.requeues and allocation.id in lasting.jobs):
+        new_job = NewJob(run, allocation)
+        return Launch(run, allocation.id), new_job
+    if earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)
-    times = launch.record.lasting.submissions
-    if is_new:  # a run that the disks call running may be draining in etcd, and that close is not this job's
-        jobs = dict([*launch.record.lasting.jobs.items(), (allocation.id, False)][-MOST_JOBS:])
-        goes_on = phase_on_disk(run) is not None
-        times = {job: at for job, at in times.items() if job in jobs} | {allocation.id: submitted_at}
-        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=submitted_at, submissions=times)
-    elif allocation.id in times:  # another job may have started since
-        launch.record.hand_on(submitted_at=times[allocation.id])
-    return launch
+    if allocation.id in lasting.submissions:  # another job may have started since
+        launch.record.hand_on(submitted_at=lasting.submissions[allocation.id])
+    return launch, None
 
 
 def _goes_on(launch: Launch) -> bool:
@@ -197,7 +225,7 @@ class SlurmJob(JobShell, Launcher):
         warnings: list[int],
         attachment: Attachment | None = None,
     ) -> None:
-        """Starts everything but the simulation."""
+        """Makes every check that may refuse the job, and moves the keepers. Call `start` next."""
         super().__init__(
             options, allocation, supervisor, warnings, _place(allocation, options), launch.starts
         )
@@ -213,13 +241,23 @@ class SlurmJob(JobShell, Launcher):
         )
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
-        self._other_job = OtherJob(self.run, allocation, launch.record.lasting.submitted_at, launch.phase)
+        self._training_failure = ""
+        self._has_opened = self._has_heeded_cut = self._may_make_up = False
+
+    def start(self) -> None:
+        """Starts everything but the simulation."""
+        options, allocation, lasting = self._options, self._allocation, self.launch.record.lasting
+        if not options.only:
+            forget_attachment(self.run)
+        # A close that an earlier job began is seen through with the ending that led to it.
+        is_open = self.launch.phase in (None, Phase.RUNNING)
+        earlier = lasting.found_finished.get(allocation.id, "") if is_open else ""
+        named = options.simulation_job if is_open else ""
+        self._other_job = OtherJob(self.run, allocation, lasting.submitted_at, named, earlier)
         # An ensemble's own job that has finished can no longer make up for what this one's requeue has lost.
         members = self._other_job.finished_members() if options.only else 0
         self._lost_members = len(MemberQueue(self.run, members).left) if members else 0
         self._nodes = self._start_nodes()
-        self._training_failure = ""
-        self._has_opened = self._has_heeded_cut = self._may_make_up = False
 
     @property
     def is_over(self) -> bool:
@@ -403,7 +441,12 @@ class SlurmJob(JobShell, Launcher):
     def _check_can_start(self, run: Run) -> None:
         self.check_simulation(run)
         check_settled(run)
+        check_keepers_have_locks(run)
         self.check_file_system(run.directory / LAUNCHER_LOCK)
+        if self._options.no_locks:
+            (run.directory / NO_LOCKS_FILE).touch(mode=0o600)
+        elif len(self._allocation.nodes) > 1:  # which has shown that they hold
+            (run.directory / NO_LOCKS_FILE).unlink(missing_ok=True)
 
     def _new_addresses(self, run: Run) -> list[str]:
         """Choose the keepers' addresses. Ports are never reused, so no address was ever another keeper's."""

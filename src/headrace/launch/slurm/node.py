@@ -2,7 +2,7 @@
 
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
 for each process that keeps failing, for each that a drain should not wait for, and at the end for each whose
-last exit fails the run. If the disk takes no such last note, its own exit status stands for it.
+last exit fails the run. It also prints the name of each of those, since the disk may take no note.
 """
 
 import os
@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from headrace.client.close_detector import last_close
+from headrace.client.outlasting import LEAVE_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import FileRef, Phase
@@ -34,7 +35,7 @@ TURN_S = 2.0
 EDIT_S = 60.0  # for a slip in run.toml to be mended
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
-UNNOTED = {"keeper": 73, "trainer": 74}  # a node's exit status, if it could not note that one's failure
+HAS_FAILED = "headrace-has-failed"  # in a node's output, before a process's name
 LEAVE, LEAVE_NOW = "leave", "leave-now"
 FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
@@ -114,7 +115,6 @@ class NodeNotes:
         self._noted: dict[str, tuple[bool, bool]] = {}
         self._starts: dict[str, int] = {}
         self._starts_before_drain: dict[str, int] = {}
-        self.exit_status = 0
 
     def update(self, child: Child) -> None:
         if child.starts != self._starts.get(child.name):
@@ -134,13 +134,9 @@ class NodeNotes:
     def conclude(self, child: Child) -> None:
         self.update(child)
         if (child.finished or not child.is_role) and (how := child.failure()):
-            try:
+            print(HAS_FAILED, child.name, flush=True)
+            with suppress(OSError):
                 self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
-            except OSError:
-                self.exit_status = max(self.exit_status, UNNOTED.get(child.name.partition("-")[0], 0))
-                # A full disk may still take an empty file, and another node's status may hide this one's.
-                with suppress(OSError):
-                    (self._directory / (child.name + EXITED)).touch()
 
     def _leave(self, name: str, text: str) -> None:
         """With no text, take it back."""
@@ -152,27 +148,29 @@ class NodeNotes:
             path.unlink(missing_ok=True)
 
 
-def run_node(directory: Path) -> int:
+def run_node(directory: Path) -> None:
     """Run this node's processes.
 
-    Returns its exit status once the run has closed and the trainers have exited, or Slurm has given it up.
+    Returns once the run has closed and the trainers have exited, or Slurm has given it up.
     """
     spec = msgspec.json.decode((directory / SPEC_FILE).read_bytes(), type=NodeSpec)
     run = _await_settings(spec)
-    if spec.has_closed(run):
-        return 0
+    # Only a job that has nothing but feeders may end before the run's close, or go on after it.
+    only_feeds = not (spec.placement.keepers or spec.placement.trainers)
+    if spec.has_closed(run) and not only_feeds:
+        return
     node, keepers, nodes = this_node(), spec.placement.keepers, int(os.environ["SLURM_NTASKS"])
     turn = keepers.index(node) if node in keepers else len(keepers) + int(os.environ["SLURM_PROCID"])
     watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
-    # Only a job that has nothing but feeders ends before the run does.
-    feeder_signals = {} if keepers or spec.placement.trainers else FEEDER_SIGNALS
+    feeder_signals = FEEDER_SIGNALS if only_feeds else {}
     for number in feeder_signals.values():  # a feeder inherits this, until it has begun to listen
         signal.signal(number, signal.SIG_IGN)
     phase = partial(phase_since, run, spec.earlier_close)
     notes, look_at = NodeNotes(directory, phase), time.monotonic()
     with closing(Supervisor(phase)) as supervisor:
         trainers = LaunchedTrainers(run, supervisor)
-        supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in _children(run, spec, node)))
+        children = _children(run, spec, node, {LEAVE_VARIABLE: str(directory / LEAVE)} if only_feeds else {})
+        supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in children))
         while not any(child.is_role and child.finished for child in supervisor.children.values()):
             if supervisor.failure:
                 raise HeadraceError(supervisor.failure)
@@ -184,8 +182,8 @@ def run_node(directory: Path) -> int:
                 look_at = time.monotonic() + look_every_s(peers)
                 watchdog.look()
                 if watchdog.written_off:
-                    return 0
-                if spec.has_closed(run):  # a role that was restarting just then never hears of it
+                    return
+                if not only_feeds and spec.has_closed(run):  # a role that was restarting never hears of it
                     break
                 trainers.follow_orders()
                 for name, number in feeder_signals.items():
@@ -196,7 +194,6 @@ def run_node(directory: Path) -> int:
         reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
-    return notes.exit_status
 
 
 def _await_settings(spec: NodeSpec) -> Run:
@@ -220,13 +217,13 @@ def this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
 
 
-def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:
+def _children(run: Run, spec: NodeSpec, node: str, env: dict[str, str]) -> list[Child]:
     placement, label = spec.placement, node + spec.suffix
     cores = len(os.sched_getaffinity(0))
     trainers = spec.trainers_per_node * team_size(spec.training)
     # Where the simulation shares the node, half is left to it.
     share = cores // (2 if node in placement.feeders else 1) // (trainers + 1)
-    make = ChildFactory(run.directory, share, job=os.environ.get("SLURM_JOB_ID", ""))
+    make = ChildFactory(run.directory, share, env, job=os.environ.get("SLURM_JOB_ID", ""))
     children = [
         make.keeper(index, spec.earlier_close, node)
         for index, at in enumerate(placement.keepers)

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from headrace.core import memory_files
-from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.allocation import TRIVIAL_TASK, Allocation
 
 PRESENT = "headrace-present"
 ANSWER_S = 60.0  # for one call
@@ -59,11 +59,14 @@ class NodeProbe:
         return self._output.read().count(PRESENT.encode())
 
     def _call(self, delay_s: int) -> None:
-        options = "--mpi=none", "--cpu-bind=none", "--output=all"
         task = "sh", "-c", f"sleep {delay_s}; echo {PRESENT}"
-        argv = self._allocation.srun("probe", self.nodes, 1, *options, *task)
+        argv = self._allocation.srun("probe", self.nodes, 1, *TRIVIAL_TASK, *task)
         self._output = os.fdopen(memory_files.create("probe"), "rb")  # a full disk is no dead node
         self._srun = subprocess.Popen(
-            argv, env=self._allocation.env, stdin=subprocess.DEVNULL, stdout=self._output, stderr=self._output
+            argv,
+            env=self._allocation.own_env,
+            stdin=subprocess.DEVNULL,
+            stdout=self._output,
+            stderr=self._output,
         )
         self._called_at = time.monotonic()

@@ -54,6 +54,7 @@ class Options:
     no_locks: bool
     only: str
     wait_s: float
+    simulation_job: str = ""
     attach: Path | None = None  # the run whose simulation this one shares
 
 

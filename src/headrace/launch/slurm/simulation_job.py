@@ -2,8 +2,8 @@
 
 The training's job has the keepers, so its time limit is an orderly close, and its reservoirs outlast this
 job. This one never closes the run, and no close ends its simulation. Whenever the run is open under keepers
-that its feeders do not know, it starts new feeders, which take the ranks' rings over. So it does while
-the run is not open, if others are attached to it.
+that its feeders do not know, it starts new feeders, which take the ranks' rings over. If other runs are
+attached, the feeders go on through this run's close, and are started even while it is not open.
 
 The two jobs share only the run's directory: run.toml says where the keepers are, and starts.json how the
 simulation has ended.
@@ -17,11 +17,10 @@ from pathlib import Path
 from typing import Any
 
 from headrace.client.exits import is_stop_asked, last_launch
+from headrace.client.outlasting import is_wanted_by_others
 from headrace.core.errors import HeadraceError
-from headrace.core.settings.attachments import wanting_samples
 from headrace.core.settings.config import Config
 from headrace.core.settings.run import Run, check_settled, is_held
-from headrace.core.stored.records import Phase
 from headrace.launch.closing import UNLED_S
 from headrace.launch.launcher import live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage, Lifecycle, gist
@@ -46,6 +45,10 @@ log = logging.getLogger(__name__)
 
 SIGN_OFF_S = 10.0  # for feeders that have been told to drop what they hold
 RAREST_ASKING_S = 60.0
+WHOSE_ENDING = (
+    "Job %s finished its simulation before this job began, so the run stays open for another, for --wait-s. "
+    "To wait for a certain job however long it is queued, or to end with that one, give --simulation-job."
+)
 
 
 def run_simulation_job(directory: Path, options: Options) -> None:
@@ -55,7 +58,7 @@ def run_simulation_job(directory: Path, options: Options) -> None:
         closing(Supervisor()) as supervisor,
     ):
         starts = StartsWriter(run)
-        if starts.before.job == allocation.id and starts.before.failure == "":
+        if starts.before.finished_job == allocation.id:
             return log.info("The simulation has finished, so this job has nothing more to do")
         job = SimulationJob(run, options, allocation, supervisor, warnings, starts)
         starts.note(job=allocation.id, members=options.members, submitted_at=job.submitted_at)
@@ -64,7 +67,12 @@ def run_simulation_job(directory: Path, options: Options) -> None:
         is_pause = job.lifecycle.closing and not (failure or is_stopped)
         if not is_pause:
             failure = failure or next(iter(job.lifecycle.failures.values()), unheard_ranks(job.nodes.failed))
-            starts.note(failure=gist(failure), members=0 if is_stopped else options.members)
+            job.nodes.hand_over(at_once=False)  # so that the feeders know that the close to come is the end
+            starts.note(
+                failure=gist(failure),
+                members=0 if is_stopped else options.members,
+                finished_job=starts.before.finished_job if failure else allocation.id,
+            )
         is_handed_over = job.hand_over()
         if not is_pause and (error := starts.catch_up(options.wait_s)):
             log.warning("Cannot tell the training's job how the simulation ended (%s)", error.strerror)
@@ -92,11 +100,8 @@ def note_refusal(directory: Path, error: Exception) -> None:
         before = (starts := StartsWriter(run)).before
         if before.job == allocation.id and before.failure is not None:
             return
-        if (
-            before.job in ("", allocation.id)
-            or before.failure is not None
-            or allocation.has_left_queue(before.job)
-        ):
+        has_ended = before.job in ("", allocation.id) or before.failure is not None
+        if has_ended or before.job not in (allocation.queue() or [before.job]):
             starts.note(job=allocation.id, failure=gist(str(error)) or repr(error))
 
 
@@ -122,7 +127,7 @@ class SimulationJob(JobShell):
         has_run = starts.before.job == allocation.id
         self.submitted_at = starts.before.submitted_at if has_run else allocation.submitted_at()
         self._was_open = is_open = live_status(run).get("phase") == "running"
-        self.nodes, self._renew_at = self._start_nodes(is_open or self._has_attached()), 0.0
+        self.nodes, self._renew_at = self._start_nodes(is_open or is_wanted_by_others(run)), 0.0
 
     def simulate(self) -> None:
         while self.lifecycle.stage is not LaunchStage.OVER:
@@ -133,7 +138,7 @@ class SimulationJob(JobShell):
             self._was_open = status["phase"] == "running" if status else self._was_open
             if not self.lifecycle.closing:
                 self._follow_keepers(
-                    status.get("phase") == "running" or (not status and self._has_attached())
+                    status.get("phase") == "running" or (not status and is_wanted_by_others(self._run))
                 )
             is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
             exits = self.look_at_simulations(is_amiss=status.get("feeders", 0) < len(self._allocation.nodes))
@@ -186,11 +191,6 @@ class SimulationJob(JobShell):
         self.has_seen_trainers |= self._has_trainers and (training is None or training.has_trained)
         return status
 
-    def _has_attached(self) -> bool:
-        with suppress(OSError):
-            return bool(wanting_samples(self._run.directory)) and not is_stop_asked(self._run.directory)
-        return False
-
     def _follow_keepers(self, is_open: bool) -> None:
         spec = self.nodes.spec
         is_behind = is_open and not (spec.placement.feeders and spec.keepers == self._run.config.run.keepers)
@@ -212,22 +212,30 @@ class SimulationJob(JobShell):
 
 
 class OtherJob:
-    """The simulation's job, for a job that only trains. One that had gone before that was submitted is none
-    of its business, so that both can be submitted again, and start in any order. Nor is one that had gone
-    before that started, for as long as the next is in Slurm's queue.
+    """The simulation's job, for a job that only trains.
+
+    The run's files cannot tell a chain of pairs of jobs from a chain of training jobs for one simulation. So
+    a simulation that had finished before this job began is its own only if the user has named it.
     """
 
     def __init__(
-        self, run: Run, allocation: Allocation, submitted_at: float, phase: Phase | None = None
+        self, run: Run, allocation: Allocation, submitted_at: float, named: str = "", earlier: str = ""
     ) -> None:
-        self._run, self._allocation, self._submitted_at = run, allocation, submitted_at
-        self._gone = ""  # a job that has left Slurm's queue
+        """`named` is from --simulation-job. `earlier` had finished when this job first started.
+
+        Unless it is named, one that had gone before `submitted_at` is ignored, so that both jobs can be
+        submitted again, and start in any order.
+        """
+        self._run = run
+        self._allocation = allocation
+        self._submitted_at = submitted_at
+        self._named = named
+        self._earlier = earlier
+        self._gone: set[str] = set()  # of the jobs that Slurm was last asked about
         self._ask_at = self._seen_at = time.monotonic()
         self._ending: SimulationExit | None = None
         self._members = 0
-        is_own = phase not in (None, Phase.RUNNING) or is_held(run.directory / SIMULATION_LOCK)
-        self._found = None if is_own else read_starts(run)  # until no other is known to be coming
-        self._awaited, self._ask_for_next_at = "", 0.0
+        self._has_said_why = False
 
     def ending(self) -> SimulationExit | None:
         """None while it runs, waits in the queue, or has yet to come."""
@@ -241,34 +249,45 @@ class OtherJob:
         return self._members if ending and not ending.failure else 0
 
     def _look(self, now: float) -> SimulationExit | None:
-        is_earlier = (self._run.directory / STARTS_FILE).stat().st_mtime < self._submitted_at
-        if is_earlier or not (starts := read_starts(self._run)).job:
-            return None
-        if starts == self._found:
-            self._look_for_next(starts.job, now)
-            if self._found or read_starts(self._run) != starts:
+        starts, named = read_starts(self._run), self._named
+        is_current = starts.job and (self._run.directory / STARTS_FILE).stat().st_mtime >= self._submitted_at
+        is_running = is_held(self._run.directory / SIMULATION_LOCK)
+        if is_running:  # a job that has left the queue can be put back, under the same id
+            self._ask_at = self._seen_at = now
+            self._gone = set()
+        if named and starts.job != named:
+            if (
+                is_running
+                or named not in self._gone_jobs(starts.job, now)
+                or read_starts(self._run) != starts
+            ):
                 return None
+            if not is_current or starts.job == self._earlier:
+                return SimulationExit(None, f"job {named} is neither in the queue nor the run's latest")
+        elif not (named or is_current):
+            return None
+        elif not named and starts.job == self._earlier:
+            if not self._has_said_why:
+                self._has_said_why = True
+                log.warning(WHOSE_ENDING, starts.job)
+            return SimulationExit(None, f"job {starts.job} had finished already, and is no --simulation-job")
         if starts.failure is not None:
             self._members = starts.members
             return SimulationExit(None, starts.failure)
-        # A job that has left the queue can be put back, under the same id.
-        if is_held(self._run.directory / SIMULATION_LOCK):
-            self._ask_at, self._seen_at, self._gone = now, now, ""
-        elif now >= self._ask_at:
-            self._gone = starts.job if self._allocation.has_left_queue(starts.job) else ""
-            self._ask_at = now + min(
-                now - self._seen_at, ASK_SLURM_EVERY_S if self._gone else RAREST_ASKING_S
-            )
-        if starts.job == self._gone and read_starts(self._run) == starts:  # it may have finished meanwhile
-            return SimulationExit(None, f"job {starts.job} ended before its simulation did")
-        return None
+        # It may have finished while Slurm was asked.
+        if (
+            is_running
+            or starts.job not in self._gone_jobs(starts.job, now)
+            or read_starts(self._run) != starts
+        ):
+            return None
+        return SimulationExit(None, f"job {starts.job} ended before its simulation did")
 
-    def _look_for_next(self, last: str, now: float) -> None:
-        if now < self._ask_for_next_at:
-            return
-        self._ask_for_next_at = now + min(max(now - self._seen_at, ASK_SLURM_EVERY_S), RAREST_ASKING_S)
-        if not (coming := self._allocation.coming_simulation(self._run.directory, last)):
-            self._found = None
-        elif coming != self._awaited:
-            self._awaited = coming
-            log.info("Job %s is in the queue to simulate next, so the run stays open for it", coming)
+    def _gone_jobs(self, latest: str, now: float) -> set[str]:
+        """Those that have left the queue, of that job and the named one. A long wait asks less often."""
+        if now >= self._ask_at:
+            queue = self._allocation.queue()
+            self._gone = set() if queue is None else {latest, self._named} - queue
+            longest_s = ASK_SLURM_EVERY_S if (self._named or latest) in self._gone else RAREST_ASKING_S
+            self._ask_at = now + min(now - self._seen_at, longest_s)
+        return self._gone

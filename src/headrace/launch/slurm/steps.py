@@ -4,11 +4,13 @@ simulation.
 
 import logging
 import os
+import re
 import shlex
 import shutil
 import signal
 import sys
 import time
+import weakref
 from argparse import ArgumentParser
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
@@ -17,6 +19,7 @@ from pathlib import Path
 import msgspec
 
 from headrace.client.close_detector import latest_pointer
+from headrace.core import memory_files
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.privacy import SAFE_PATH
@@ -25,7 +28,7 @@ from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import EXITED, FAILED, GONE, LEAVE, LEAVE_NOW, SPEC_FILE, UNNOTED, NodeSpec
+from headrace.launch.slurm.node import EXITED, FAILED, GONE, HAS_FAILED, LEAVE, LEAVE_NOW, SPEC_FILE, NodeSpec
 from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ring.layout import START_VARIABLE
@@ -89,9 +92,19 @@ class TaskEnds:
 class JobStep:
     """One srun. It is never restarted."""
 
-    def __init__(self, supervisor: Supervisor, run: Run, name: str, argv: list[str], env: dict[str, str]):
+    def __init__(
+        self,
+        supervisor: Supervisor,
+        run: Run,
+        name: str,
+        argv: list[str],
+        env: dict[str, str],
+        stdout: int | None = None,
+    ):
         self._supervisor = supervisor
-        self.child = Child(name, argv, env, run.directory / "logs" / f"{name}.log", restart=False)
+        self.child = Child(
+            name, argv, env, run.directory / "logs" / f"{name}.log", restart=False, stdout=stdout
+        )
         supervisor.add(self.child)
 
     @property
@@ -128,10 +141,14 @@ class Nodes(JobStep):
         (self._directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
         tend = [sys.executable, "-m", "headrace", "slurm-node", str(self._directory)]
-        argv = allocation.srun(
-            "headrace", allocation.nodes, 1, *options, "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
+        task = "--output=all", "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
+        argv = allocation.srun("headrace", allocation.nodes, 1, *options, *task, takes_gpus=True)
+        # What the nodes print needs no disk. srun's own status is only that of the task which ended worst.
+        self._said = memory_files.create("nodes")
+        weakref.finalize(self, os.close, self._said)
+        super().__init__(
+            supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.own_env, self._said
         )
-        super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.env)
 
     def show_life(self) -> None:
         """Call this often, or `look`: the nodes watch that the batch script is alive."""
@@ -167,8 +184,9 @@ class Nodes(JobStep):
         # A trainer that keeps failing is given up, and its node may have gone before the end.
         notes = (self._notes(FAILED) if role == "trainer" else {}) | self._notes(EXITED)
         text = next((text for name, text in notes.items() if name.startswith(role)), "")
-        if not text and self.code == UNNOTED[role]:
-            text = f"a {role} failed while the run's disk took no file"
+        said = os.pread(self._said, os.fstat(self._said).st_size, 0).decode(errors="replace")
+        if not text and (found := re.search(rf"{HAS_FAILED} ({role}\S*)", said)):
+            text = f"{found[1]} failed while the run's disk took no file"
         if text:
             log.error("%s", text)
         return gist(text)
@@ -177,7 +195,7 @@ class Nodes(JobStep):
         notes = {}
         for note in sorted(self._directory.glob(f"*{suffix}")):
             with suppress(FileNotFoundError):  # it has just been taken back
-                notes[note.stem] = note.read_text() or f"{note.stem} failed while the run's disk was full"
+                notes[note.stem] = note.read_text()
         return notes
 
 

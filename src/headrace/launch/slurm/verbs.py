@@ -27,7 +27,7 @@ TEMPLATE = """\
 # Start or resume the run:   sbatch job.sbatch
 # Add trainers to it:        sbatch --nodes=2 job.sbatch --join
 # Or a job for each side:    sbatch --nodes=3 job.sbatch --only simulation
-#                            sbatch --nodes=1 job.sbatch --only training
+#                            sbatch --nodes=1 job.sbatch --only training --simulation-job ID
 # Train another model too:   sbatch --nodes=1 job.sbatch --attach-as DIR --training CMD
 
 # Add your site's --account, --partition and --gpus-per-node here.
@@ -158,6 +158,10 @@ def slurm(
         str, Option(metavar="simulation|training", help="Run one side, and leave the other to another job.")
     ] = "",
     wait_s: Annotated[float, Option(min=0, help="With --only: how long one job waits for the other.")] = 300,
+    simulation_job: Annotated[
+        int | None,
+        Option(min=1, metavar="ID", help="With --only training: the job whose simulation it trains on."),
+    ] = None,
     attach_as: Annotated[
         Path | None,
         Option(metavar="DIR", help="Train another run, in that directory, on this one's simulation."),
@@ -177,6 +181,8 @@ def slurm(
         raise HeadraceError("Give --only as simulation or training, and not with --join.")
     if attach_as and (only or join):
         raise HeadraceError("Leave out --only and --join: with --attach-as, every node of this job trains.")
+    if simulation_job and only != "training":
+        raise HeadraceError("Give --simulation-job only together with --only training.")
     if attach_as:  # the script's other options are for the first run's simulation
         only = "training"
     # The other side's program need not exist on this job's nodes.
@@ -210,6 +216,7 @@ def slurm(
         no_locks=no_locks,
         only=only,
         wait_s=wait_s,
+        simulation_job=str(simulation_job or ""),
         attach=run_dir if attach_as else None,
     )
     (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
@@ -220,7 +227,7 @@ def slurm_node(job_dir: Path) -> None:
     from headrace.launch.slurm.node import run_node
 
     drop_safe_path()
-    raise SystemExit(run_node(job_dir))
+    run_node(job_dir)
 
 
 def directory_to_train(named: Path, submitted: Callable[[], Path | None]) -> Path:
