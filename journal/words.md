@@ -164,3 +164,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | Fortran's `headrace_field` and `headrace_scalar` | [arrays as arguments of `put`](ways-in-without-guesses.md) |
 | `BatchServer` and `ReplayAllowance` in `stager/samples/batching.py` | `stager/samples/serving.py` |
 | `recorded_exits`, `stream_ending` | [`client/outcome.py`](one-outcome.md) |
+| searching queued jobs' scripts (`launch/slurm/chain.py`) | [`--simulation-job`](jobs-are-told.md) |

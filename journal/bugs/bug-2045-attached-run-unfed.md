@@ -11,3 +11,5 @@
 **Cost.** What is put between the first run's stop and the new feeders' start is still dropped. With no first training, the simulation's job takes 15 s longer to end.
 
 **Test.** `test_a_simulations_own_job_feeds_an_attached_run_after_the_first_training_has_gone` in `tests/slurm/test_attached_job.py`.
+
+**Ended** by [jobs that are told](../jobs-are-told.md).

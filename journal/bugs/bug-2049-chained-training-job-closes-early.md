@@ -16,3 +16,5 @@ for ever. The run's files are the same in both cases, and only the queue tells t
 **Not covered.** A job is known by `--only simulation` in its arguments or its script, so one that has those words in a variable or in another file is not seen.
 Nor is one that has yet to be submitted. It was tried on Slurm 22.05, whose `squeue` shows a job's arguments.
 A job from the same working directory whose run cannot be told is waited for.
+
+**Ended** by [jobs that are told](../jobs-are-told.md).

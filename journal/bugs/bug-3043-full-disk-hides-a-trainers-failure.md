@@ -14,3 +14,5 @@ The empty note stays, since `srun` gives only the highest status of all nodes, a
 
 **Tests.** `test_a_trainers_failure_is_noted_on_a_full_disk` and `test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file` in `tests/cli/test_notes_of_jobs.py`.
 On a real Slurm, a trainer that used up a tmpfs's 3,000 inodes and exited with 1 now fails its job.
+
+**Ended** by [jobs that are told](../jobs-are-told.md).

@@ -11,3 +11,5 @@
 **Cost.** Whoever takes a lock now tries for 0.4 s, since a reader holds it for a moment. A file system whose locks are not shared between machines still misleads the reader.
 
 **Test.** `test_a_keeper_that_shows_life_is_not_taken_for_a_crash` in `tests/ledger/test_reading.py`.
+
+**Since then,** such a reader [says "unknown"](../jobs-are-told.md) if a job had `--no-locks`.

@@ -8,3 +8,5 @@ A job was requeued in its drain, or was queued at a stop whose close was cut sho
 **Not fixed, and not tried.** The likely cure is that a refusal puts back the mark and all of `Lasting`.
 
 **Scripts.** `tests/known/faults/refused_job_*.py`.
+
+**Ended** by [jobs that are told](../jobs-are-told.md).
