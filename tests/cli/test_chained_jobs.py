@@ -1,8 +1,8 @@
 """Whose ending a job that only trains takes for its own, and what it makes of Slurm's answers."""
 
 import itertools
+import math
 import os
-import time
 from types import SimpleNamespace
 
 import pytest
@@ -35,7 +35,7 @@ def test_an_earlier_ending_is_never_a_success_but_the_next_one_is(tmp_path, slur
     assert other.ending().failure == ""
 
 
-@pytest.mark.parametrize("submitted_at", [0.0, time.time() + 1e6])
+@pytest.mark.parametrize("submitted_at", [0.0, math.inf])
 def test_a_named_job_counts_whenever_it_ended(tmp_path, slurm, submitted_at):
     StartsWriter(run := new_run(tmp_path)).note(job="1", failure="")
     assert OtherJob(run, slurm, submitted_at, named="1", earlier="1").ending().failure == ""
