@@ -187,6 +187,17 @@ def test_the_drain_after_a_short_flood_has_an_end():
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_the_chances_add_up_where_a_stager_trains_on_a_few_samples_a_second(seed, monkeypatch):
+    for name, value in ("BATCH", 2), ("COMPUTE_S", 0.5), ("CAPACITY", TRAINERS / 0.52):
+        monkeypatch.setitem(globals(), name, value)
+    with running(5, step_s=0.1, seed=seed) as run:
+        run.world.run(40)
+        run.finish()
+    assert run.dropped["thinned"] > 0.6 * run.offered.sum()
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.1)
+
+
 def test_that_drain_has_an_end_under_a_new_leader_too():
     with running(20, step_s=1, faults=True) as run:
         run.world.run(6)

@@ -21,11 +21,11 @@ class Shop:
         self.dropped: list[tuple[Draw, Reason]] = []
         self.buffer = ReplayBuffer(config, Random(seed), lambda *drop: self.dropped.append(drop))
 
-    def add(self, rank: int, step: int, count: int, block: int, width: int = SAMPLE_BYTES) -> None:
+    def add(self, rank, step, count, block, width=SAMPLE_BYTES, chance=1.0):
         schema = encode_schema([("x", np.dtype("u1"), (width,), False)])
         for lo in range(0, count, block):
             columns = Columns(schema, block, np.empty(block * width, np.uint8))
-            self.buffer.add(Span(PutId(rank, 1, step, "k", count), lo, lo + block), columns, 1, born=step)
+            self.buffer.add(Span(PutId(rank, 1, step, "k", count), lo, lo + block), columns, 1, step, chance)
 
 
 def priorities(draws):
@@ -160,7 +160,7 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
     for step in range(10):
         shop.add(0, step, 1000, 100, width=8)
     shop.buffer.queue.postpone(now=9, after_s=0.5)
-    shop.buffer.thin_backlog_to(90 * 8)
+    shop.buffer.thin_backlog_to(90 * 8, 360 * 8)
     drawn = []
     while shop.buffer.ready:
         drawn += shop.buffer.draw(20)
@@ -172,17 +172,42 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
 
 
 @pytest.mark.parametrize(("steps", "together"), [(10, 1), (40, 4)])
-def test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_every_step(steps, together):
+def test_stagers_that_have_less_than_a_sample_a_step_to_spare_still_stand_for_every_step(steps, together):
     stands_for = Counter()
     for place in range(4):
         shop = Shop(seed=place)
         for step in range(steps):
             shop.add(0, step, 100, 10, width=8)
         shop.buffer.queue.postpone(now=steps, after_s=0.5)
-        shop.buffer.thin_backlog_to(3 * 8, place, stagers=4)
+        shop.buffer.thin_backlog_to(3 * 8, 12 * 8)
+        assert shop.buffer.ready == 10
         for draw in shop.buffer.draw(100):
             stands_for[draw.span.put.step // together] += len(draw.span) / draw.chance
     assert stands_for == pytest.approx(dict.fromkeys(range(10), 400 * together))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_one_sample_that_stands_for_a_backlog_is_never_lost_to_a_later_thinning(seed):
+    shop = Shop(seed=seed)
+    for step in range(600):
+        shop.add(step % 8, step, 1, 1)
+    shop.buffer.queue.postpone(now=600, after_s=0.5)
+    shop.buffer.thin_backlog_to(SAMPLE_BYTES / 4, SAMPLE_BYTES)
+    while shop.buffer.is_busy:
+        shop.buffer.work()
+    shop.buffer.thin_to(SAMPLE_BYTES / 10)
+    assert [1 / draw.chance for draw in shop.buffer.draw(100)] == pytest.approx([600])
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("left", [1, 5])
+def test_what_is_left_of_a_backlog_also_stands_for_a_sample_that_another_stager_had_left(seed, left):
+    shop = Shop(seed=seed)
+    for step in range(100):
+        shop.add(0, step, 1, 1, chance=1 / 500 if step == 50 else 1)
+    shop.buffer.queue.postpone(now=100, after_s=0.5)
+    shop.buffer.thin_backlog_to(left * SAMPLE_BYTES, left * SAMPLE_BYTES)
+    assert sum(1 / draw.chance for draw in shop.buffer.draw(100)) == pytest.approx(599)
 
 
 @pytest.mark.parametrize("apart", [1, 1000])

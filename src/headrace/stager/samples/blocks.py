@@ -36,7 +36,7 @@ class StoredBlock:
     chance: float = 1.0  # that each of its samples had of getting here
     weight: float = 1.0  # in the drop policy
     thinnings: int = 0  # how many the buffer had had when it came
-    is_sifted: bool = False  # it stands for a backlog that was thinned, so it is not thinned as one again
+    is_sifted: bool = False  # it stands for a backlog that was thinned, so only lack of memory thins it again
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0

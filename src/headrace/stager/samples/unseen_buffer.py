@@ -24,7 +24,7 @@ from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
 from headrace.stager.samples.replay_weights import ReplayWeights
-from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
+from headrace.stager.samples.sampling import DrawnShares, Thresholds, rounded, threshold_for
 from headrace.stager.samples.shapes import ShapeIndex
 from headrace.stager.samples.sifting import BacklogSieves
 from headrace.stager.samples.sizes import Overflows
@@ -47,8 +47,9 @@ class UnseenBuffer:
         self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
         self.arrears_share = 0.0  # of the fresh samples in a batch
         self._weights = ReplayWeights(config.training.replay_share)
-        self._thresholds, self._sieves = Thresholds(), BacklogSieves(config.run.seed, random)
-        self._overflows = Thresholds()  # the same for arrears, which only lack of memory thins
+        self._sieves = BacklogSieves(random, self._chance)
+        self._thresholds = Thresholds()
+        self._overflows = Thresholds()  # the same for arrears and sifted blocks, which only overflows thin
         self.ready = 0  # unseen samples that can be drawn
         self.shapes = ShapeIndex()  # of those
         self.served = 0  # unseen samples in batches whose fate is not known yet
@@ -153,20 +154,20 @@ class UnseenBuffer:
 
     def thin_arrears_to(self, nbytes: float) -> None:
         """Leave the same share of each step, to stand for the rest."""
-        blocks = sorted((each for each in self._arrears if not each.is_sifted), key=lambda each: each.born)
-        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
-            self._begin(self._sift([(blocks, Sieve(nbytes / total, self._random))]))
+        self._begin(self._sift(self._arrears, nbytes, nbytes))
 
-    def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
-        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
-        backlog = (block for block in self.queue if self.queue.is_overdue(block) and not block.is_sifted)
-        blocks = sorted(backlog, key=lambda block: block.born)
-        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
-            self._begin(self._sift(self._sieves.for_share(blocks, nbytes / total, place, stagers)))
+    def thin_backlog_to(self, nbytes: float, most_bytes: float) -> None:
+        """Leave a few samples of each step to stand for the rest: up to `most_bytes`, if steps are many."""
+        self._begin(self._sift(filter(self.queue.is_overdue, self.queue), nbytes, most_bytes))
 
-    def _sift(self, sieves: Iterable[tuple[list[StoredBlock], Sieve]]) -> Chore:
+    def _sift(self, waiting: Iterable[StoredBlock], nbytes: float, most_bytes: float) -> Chore:
+        blocks = sorted((block for block in waiting if not block.is_sifted), key=lambda block: block.born)
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) <= most_bytes:
+            return
         random = self._random.random
-        for block, sieve in ((each, sieve) for own, sieve in sieves for each in own if each in self._unseen):
+        for block, sieve in self._sieves.for_share(blocks, nbytes / total, most_bytes / total):
+            if block not in self._unseen:
+                continue
             chance, kept = sieve.share * self._chance(block), []
             for draw in self._empty(block):
                 through, caught = sieve.split(draw.lo, draw.hi)
@@ -182,10 +183,10 @@ class UnseenBuffer:
             yield
 
     def thin_to(self, nbytes: float) -> None:
-        """Drop unseen blocks at random, so that about this much is left beside arrears and spared ones."""
+        """Drop unseen blocks at random, to about this much beside arrears, sifted and spared ones."""
         if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
             return
-        blocks = [block for block in self.queue if block.weight != SPARED]
+        blocks = [block for block in self.queue if block.weight != SPARED and not block.is_sifted]
         sizes = np.array([block.bytes_of(block.waiting) for block in blocks])
         if sizes.sum() <= nbytes:
             return
@@ -267,7 +268,7 @@ class UnseenBuffer:
         self._report_drop(draw, reason)
 
     def _threshold(self, block: StoredBlock) -> float:
-        heeded = self._overflows if block.born <= self._stalled_until else self._thresholds
+        heeded = self._overflows if block.is_sifted or block.born <= self._stalled_until else self._thresholds
         return heeded.lowest_since(block.thinnings)
 
     def _chance(self, block: StoredBlock) -> float:
