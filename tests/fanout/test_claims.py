@@ -119,6 +119,7 @@ class Node:
             random=self.random, now=lambda: self.now, after=lambda *_: None, sockets=lambda: 0
         )
         self.runs, self.receipts, self.step, self.claims = [], [], 0, None
+        self.copies_bytes = 0
 
     def attach(self, keep_rate=1.0):
         self.runs.append(run := PlayedRun(len(self.runs), keep_rate, self.step))
@@ -151,7 +152,8 @@ class Node:
                 for run in self.random.sample(self.runs, len(self.runs)):
                     run.work(blocks)
                 if self.claims:
-                    share_out(self.claims, {run.feeder: run.source for run in self.runs}, self.now, False)
+                    sources = {run.feeder: run.source for run in self.runs}
+                    share_out(self.claims, sources, self.now, False, self.copies_bytes)
 
     def finish(self):
         self.rank.close("finished")
@@ -310,11 +312,46 @@ def test_a_ring_with_no_run_attached_has_no_marks_for_any():
     assert not any(node.buffer[geometry.attached_at : geometry.data_at])
 
 
+@pytest.mark.parametrize("late", [0, 1])
+@pytest.mark.parametrize("steps", [16, 24])
+def test_a_run_that_shares_a_ring_rides_out_a_delay_that_it_would_ride_out_alone(late, steps):
+    node = Node(0, steps_of_room=24, slots=1024)
+    node.copies_bytes = 24 * STEP_BYTES
+    [node.attach(), node.attach()][late].sends = False
+    node.advance(steps)
+    for fates in node.finish():
+        assert total(fates) == {"sent": (2 * steps - 1) * SAMPLES, "no_target": SAMPLES}
+
+
+@pytest.mark.parametrize("ending", ["sent", "run_ended", "lost"])
+def test_a_run_keeps_only_so_many_copies_and_each_of_those_has_a_fate(ending, caplog):
+    node = Node(0)
+    node.copies_bytes = 8 * STEP_BYTES
+    _, late = node.attach(), node.attach()
+    late.sends = False
+    node.advance(60)  # which uses the data and the slots again
+    assert 6 * STEP_BYTES < sum(copy.nbytes for copy in late.feeder._backlog._copies) <= node.copies_bytes
+    assert "loses samples as `lagged`" in caplog.text and not any(each.dropped for each in node.receipts)
+    if ending == "lost":
+        node.restart_feeder()
+    elif ending == "run_ended":
+        late.phase = Phase.CLOSING
+        late.hear({})
+        late.work()
+        assert late.counts["holding"] == 0 and late.check(node.receipts)[0] == {ending: 2 * SAMPLES}
+        return
+    fates = node.finish()[1]
+    assert fates[0] == ({ending: 2 * SAMPLES} if ending == "sent" else {})
+    assert fates[30] == {"lagged": 2 * SAMPLES}
+
+
+@pytest.mark.parametrize("steps_of_copies", [0, 5])
 @pytest.mark.parametrize("seed", range(40))
-def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, monkeypatch):
+def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, steps_of_copies, monkeypatch):
     random = Random(seed)
     monkeypatch.setattr("headrace.core.stored.event_buffer.MAX_BYTES", random.choice([2000, 8 * MB]))
     node = Node(seed, random.choice([2, 4, 8, 100]), random.choice([24, 64, 256]))
+    node.copies_bytes = steps_of_copies * STEP_BYTES
     node.attach()
     for _ in range(60):
         node.advance(random.randint(1, 4))

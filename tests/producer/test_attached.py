@@ -79,6 +79,26 @@ def test_a_slow_run_keeps_its_last_samples_whole_when_the_other_has_finished(
     assert world.delivered(receipt) == {index: {"x": x[index].tobytes()} for index in range(64)}
 
 
+@each_client
+def test_a_slow_run_keeps_the_samples_of_members_that_have_gone_while_memory_lasts(world, other, monkeypatch):
+    monkeypatch.setattr("headrace.ring.claims.LEFT_S", 0.0)
+    monkeypatch.setattr("headrace.ring.claims.GRACE_S", 0.0)
+    monkeypatch.setattr("headrace.ring.claims.FIRST_STEP_S", 0.0)
+    world.publish([])
+    x, receipts = np.random.default_rng(0).random((64, 512)), []
+    for rank in range(3):
+        out = world.producer(rank)
+        world.until(lambda rank=rank: any(seen.rank == rank for seen in other.keeper.sightings))
+        receipts.append(out.put(0, x=x))
+        out.close()
+        world.until(lambda rank=rank: any(row.rank == rank for row in other.keeper.of(RankClosed)))
+    world.until(lambda: all(len(other.delivered(receipt)) == 64 for receipt in receipts))
+    world.feeders["node"][0].outlets._share_out()
+    world.publish(world.groups)
+    world.until(lambda: not world.feeders["node"][0].feeder.holds_samples)
+    assert [len(world.delivered(receipt)) for receipt in receipts] == [64] * 3
+
+
 def test_pairs_that_wait_for_their_target_get_a_fate_when_the_first_run_is_stopped(world, other):
     out = open_rank(world, other)
     out.declare("default", target_after=1, match="@row")

@@ -35,6 +35,8 @@ class Backlog:
         self._puts: deque[HeldPut] = deque()
         self._block_samples: dict[HeldPut, int] = {}
         self._unfinished: HeldPut | None = None  # it goes first, so that only one block is ever half cut
+        self._copies: list[OutgoingBlock] = []  # cut ahead of their turn: see `copy_out`
+        self._copies_load = 0
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
@@ -55,6 +57,9 @@ class Backlog:
         Call it only while there is load.
         """
         sizes, self.cut_at = self._block_samples, self._now()
+        if self._copies:
+            self._count_copy(copy := self._copies.pop(int(point * len(self._copies))), -1)
+            return copy
         for put in islice(self._puts, len(sizes), MIXED_PUTS):
             sizes[put] = block_samples(put.kept, put.kept_bytes, trainers, self.affordable_bytes)
         ends = list(accumulate(-(-put.unsent // samples) for put, samples in sizes.items()))
@@ -69,22 +74,57 @@ class Backlog:
         return outgoing
 
     def bytes_put_before(self, time: float) -> int:
-        return sum(put.unsent_bytes for put in self._puts if put.put_at < time)
+        copied = sum(copy.nbytes for copy in self._copies if copy.put.put_at < time)
+        return copied + sum(put.unsent_bytes for put in self._puts if put.put_at < time)
 
     def load_in(self, ring: RingReader) -> int:
         return sum(_load(put) for put in self._puts if put.reader is ring)
 
     def drop(self, reason: Reason, put_before: float = float("inf"), ring: RingReader | None = None) -> None:
         """All the unsent samples, or only those that are so old, or only those in one ring."""
-        doomed = dict.fromkeys(p for p in self._puts if p.put_at < put_before and ring in (None, p.reader))
-        if doomed:
-            self._puts = deque(put for put in self._puts if put not in doomed)
-        if self._unfinished in doomed:
+        copies, self._copies = self._copies, []
+        for copy in copies:
+            if copy.put.put_at < put_before and ring in (None, copy.put.reader):
+                self._count_copy(copy, -1)
+                copy.put.drop_block(copy, reason)
+            else:
+                self._copies.append(copy)
+        for put in self._take_out(put_before, ring):
+            put.drop_unsent(reason)
+
+    def copy_out(self, put_before: float, ring: RingReader, most_bytes: float, trainers: int) -> int:
+        """Free so old a part of a ring, by cutting its puts into blocks that have memory of their own.
+
+        Puts that would take all such blocks over `most_bytes` are dropped. Returns their number of samples.
+        """
+        dropped = 0
+        for put in self._take_out(put_before, ring):
+            if self._copies_load + _load(put) > most_bytes:
+                dropped += put.unsent
+                put.drop_unsent(Reason.LAGGED)
+            while put.unsent:
+                if copy := put.cut(block_samples(put.kept, put.kept_bytes, trainers, self.affordable_bytes)):
+                    copy.parts = [part.copy() for part in copy.parts]
+                    put.unpin(copy)
+                    self._copies.append(copy)
+                    self._count_copy(copy, +1)
+        return dropped
+
+    def _take_out(self, put_before: float, ring: RingReader | None) -> list[HeldPut]:
+        taken = dict.fromkeys(p for p in self._puts if p.put_at < put_before and ring in (None, p.reader))
+        if taken:
+            self._puts = deque(put for put in self._puts if put not in taken)
+        if self._unfinished in taken:
             self._unfinished = None
-        for put in doomed:
+        for put in taken:
             self.load -= _load(put)
             self._block_samples.pop(put, None)
-            put.drop_unsent(reason)
+        return list(taken)
+
+    def _count_copy(self, copy: OutgoingBlock, sign: int) -> None:
+        load = sign * (copy.nbytes + len(copy.span))
+        self._copies_load += load
+        self.load += load
 
 
 def _load(put: HeldPut) -> int:

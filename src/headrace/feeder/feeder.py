@@ -4,6 +4,7 @@ This file only joins the parts. Rings (source.py) fill the backlog, the sender e
 the event buffer, and the uplink carries that to the keeper and brings back what the run wants.
 """
 
+import logging
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import inf
@@ -16,11 +17,11 @@ from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
-from headrace.core.settings.config import Config
+from headrace.core.settings.config import MB, Config
 from headrace.core.settings.memory_budget import share_bytes
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
-from headrace.feeder.backlog import Backlog
+from headrace.feeder.backlog import Backlog, reach
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.uplink import FeederUplink
@@ -28,9 +29,12 @@ from headrace.ring.endings import LastWords
 from headrace.ring.layout import TallyEntry
 from headrace.ring.reader import RingReader
 
+log = logging.getLogger(__name__)
+
 LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
+LOG_LAG_S = 5.0  # between two lines on what a run has lost as `lagged`
 DRIFT = 1e-3  # between two monotonic clocks: NTP may slew each by half of this
 
 
@@ -72,6 +76,7 @@ class Feeder:
         self._steered = False  # the sender has seen the latest assignment
         self._reading = False
         self._blocked_ms = 0.0
+        self._lag_logged_at = -inf
         self._resumes: int | None = None  # as first heard
         self.is_outdated = False  # the run closed and was resumed without it
         self._is_leaving = False  # before the run closes
@@ -116,23 +121,46 @@ class Feeder:
     def sent_at(self) -> float:
         return self._backlog.cut_at
 
+    @property
+    def ring_memory_bytes(self) -> float:
+        """For the data of all the node's rings."""
+        return max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
+
     def load_in(self, source: RingSource) -> int:
         """What it has yet to send of that ring, as in Backlog."""
         self._read()
         return self._backlog.load_in(source.reader)
 
-    def give_way(self, source: RingSource, put_before: float, fair_load: int) -> None:
+    def give_way(self, source: RingSource, put_before: float, fair_load: int, copies_bytes: float) -> None:
         """The run lags on a ring that others need, and loses its claim on so old a part of it.
 
-        It keeps its unsent samples if they are within `fair_load`, and those that are on a link in any case.
+        Its unsent samples stay in the ring if they are within `fair_load`. Otherwise it keeps copies of them,
+        up to `copies_bytes` in all, and drops the rest. It keeps those that are on a link in any case.
         """
         source.stop_awaiting_news()
         if self.load_in(source) > fair_load:
             source.lagged_to = max(source.lagged_to, put_before)
-            self._backlog.drop(Reason.LAGGED, put_before, source.reader)
+            trainers = reach(self._news.trainers, self._news.feeders) if self._news else 1
+            if self._backlog.copy_out(put_before, source.reader, copies_bytes, trainers):
+                self._log_lag(source.reader, put_before, copies_bytes)
         self._sender.unpin(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
             source.pass_over()
+
+    def _log_lag(self, reader: RingReader, put_before: float, copies_bytes: float) -> None:
+        if (now := self._host.now()) > self._lag_logged_at + LOG_LAG_S:
+            self._lag_logged_at = now
+            log.warning(
+                "Run %s loses samples as `lagged`. It is %.1f s behind on rank %d, with %.1f MB unsent, "
+                "and has sent nothing for %.1f s. That ring has %.1f MB, and copies may take %.1f MB.",
+                self._config.run.id,
+                now - put_before,
+                reader.rank,
+                self._backlog.load / MB,
+                self._backlog.stuck_s,
+                reader.room_bytes / MB,
+                copies_bytes / MB,
+            )
 
     def abandon(self) -> None:
         """Stop for good, in a process that goes on. To its ledger that is a death."""
@@ -304,7 +332,7 @@ class Feeder:
         They may keep what the running ranks leave of the node's memory. Beyond that, the latest are dropped,
         as in a ring that is full. One that has no samples left is emptied without waiting for the ledger.
         """
-        room = max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
+        room = self.ring_memory_bytes
         room -= sum(source.reader.touched_bytes for source in self._sources if not source.ended)
         for source, left_at in list(self._left_at.items()):
             if not source.ended:

@@ -26,6 +26,7 @@ from headrace.core.settings.attachments import (
     name_prefix,
     wanting_samples,
 )
+from headrace.core.settings.config import MB
 from headrace.core.settings.ensemble import launched_ranks
 from headrace.core.settings.run import Run, node_name
 from headrace.core.stored.records import Phase, RankClosed, Started
@@ -47,6 +48,8 @@ TICK_S = 0.05
 LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
 SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
 LAG_RATIO = 2  # of what a run that lags has left to send of a ring, to the least that any has
+MOST_COPIES_BYTES = 64 * MB  # of a run that lags. The other runs wait while they are made.
+MOST_KEPT_RINGS = 64  # of ranks that have gone, with samples that some run has yet to send
 MOST_ENDINGS = 1024  # that a new run is told of. Its launcher reads earlier ones in the first run's ledger.
 MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run's keepers
 
@@ -265,14 +268,37 @@ class Outlets:
             self._host.after(TICK_S, self._tick)
 
     def _share_out(self) -> None:
+        """A run that lags may use the memory that the running ranks leave.
+
+        Half is for copies out of their rings, up to as much again as those hold. Half is for the rings of
+        ranks that have gone, the latest first: nobody waits for room in those.
+        """
         self._is_sharing_out, now = False, self._host.now()
-        for shared in list(self._rings.values()):  # a ring goes once its last laggard has given way
-            if shared.claims and shared.first in self._rings:
-                share_out(shared.claims, shared.sources, now, shared.is_replaced)
+        memory = self._first.ring_memory_bytes
+        running = [source.reader for source in self._rings if not source.hung_up]
+        room = sum(reader.room_bytes for reader in running)
+        copies_bytes = min(MOST_COPIES_BYTES, room, max(0, memory - room) / 2 / (1 + len(self._outlets)))
+        spare_bytes, spare_rings = (memory - sum(each.touched_bytes for each in running)) / 2, MOST_KEPT_RINGS
+        for shared in list(self._rings.values())[::-1]:  # a ring goes once its last laggard has given way
+            if not shared.claims or shared.first not in self._rings:
+                continue
+            if not shared.first.hung_up:
+                share_out(shared.claims, shared.sources, now, False, copies_bytes)
+                continue
+            spare_bytes -= shared.claims.held_bytes
+            spare_rings -= 1
+            if shared.is_replaced and (spare_bytes < 0 or spare_rings < 0):
+                share_out(shared.claims, shared.sources, now, True)
 
 
-def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, is_replaced: bool) -> None:
-    """Take their claims from the runs that lag on one ring.
+def share_out(
+    claims: RingClaims,
+    sources: dict[Feeder, RingSource],
+    now: float,
+    is_replaced: bool,
+    copies_bytes: float = 0,
+) -> None:
+    """Take their claims from the runs that lag on one ring. Each may keep `copies_bytes` outside the rings.
 
     A feeder that is short of time or bandwidth is behind with every run, and each finishes other puts first.
     That is no lag: a run must also have far more left to send than another that wants samples.
@@ -282,7 +308,7 @@ def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float,
     fair_load = LAG_RATIO * _least_load(sources, claims.oldest_put_at, now)
     for feeder, source in sources.items():
         if (put_before := laggards.get(source.reader)) is not None:
-            feeder.give_way(source, put_before, fair_load)
+            feeder.give_way(source, put_before, fair_load, copies_bytes)
             if claims.free_slots(source.reader, put_before):
                 source.note_unfiled()
 

@@ -5,10 +5,10 @@ to the rank once no run has a *claim* on it. The rank copies at the highest keep
 nest, each run takes a prefix of that.
 
 No run may hold up another. So once the ring is half full, a run loses its claim on the oldest entries that
-some other run finished with a while ago. Samples that it had not sent are dropped as `lagged`. If only its
-rows are not durable, the slots go back all the same, and its marks say from which step: should the feeder die
-before those rows arrive, its heir gives that run an open range. journal/several-runs.md has the other
-designs.
+some other run finished with a while ago. Samples that it had not sent are copied out of the ring as far as
+memory allows (feeder/outlets.py), and the rest are dropped as `lagged`. If only its rows are not durable, the
+slots go back all the same, and its marks say from which step: should the feeder die before those rows arrive,
+its heir gives that run an open range. journal/several-runs.md has the other designs.
 """
 
 from dataclasses import dataclass, field
@@ -195,10 +195,13 @@ class RingClaims:
                 self._first.give_back_entry(entry.place, entry.staged)
 
     def laggards(self, now: float, is_replaced: bool) -> dict[RingReader, float]:
-        """The runs that must let go of samples, each of those that were put before the time given."""
+        """The runs that must let go of samples, each of those that were put before the time given.
+
+        `is_replaced` says that the rank has gone, and that others need the ring's memory.
+        """
         self.catch_up()
-        first, found = self._first, dict[RingReader, float]()
-        half = min(max(0, self._ring.header[ring.ROOM]), first.capacity_bytes) // 2
+        found: dict[RingReader, float] = {}
+        half = self._first.room_bytes // 2
         # After a pause of the feeder all runs are behind, and the first to catch up must not cut the others
         # short. They get a third of the time in which the other half fills.
         grace_s = max(self._step_s / 2, min(GRACE_S, self._step_s * half / max(1, 3 * self._most_step_bytes)))

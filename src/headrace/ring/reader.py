@@ -263,6 +263,11 @@ class RingReader:
         return chunk
 
     @property
+    def room_bytes(self) -> int:
+        """What the rank lets itself fill at present."""
+        return min(max(0, self._header[ring.ROOM]), self.capacity_bytes)
+
+    @property
     def touched_bytes(self) -> int:
         """The most memory that the data can be taking, as far as the entries have been read."""
         return max(self._top, self.reserved_bytes) if self._trimmed_bytes is None else self._trimmed_bytes
