@@ -1,6 +1,6 @@
 """Kinds share a ring that is too small for their step."""
 
-from collections import Counter
+from collections import Counter, deque
 from itertools import pairwise
 from random import Random
 
@@ -137,3 +137,27 @@ def test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_
         sent = drain.blocks()
         drain()
     assert min(kept.values()) > max(150, max(kept.values()) / 3)
+
+
+@pytest.mark.parametrize("large_kind", ["large", "boxes"])
+@pytest.mark.parametrize("steps_late", [0, 1, 2])
+def test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do(
+    make_world, large_kind, steps_late
+):
+    out, drain = drained(make_world("[simulation]\nring_mb = 1"))
+    for kind in {"boxes", large_kind}:
+        out.declare(kind, tile=(1, 125 * KB))
+    box, large = np.ones((1, 125 * KB), "u1"), np.ones((5, 125 * KB), "u1")
+    steps, unanswered, stands_for = 3000, deque(), Counter()
+    for step in range(steps):
+        for number in range(4):
+            out.put(step, "boxes", origin=(number, 0), u=box)
+        out.put(step, large_kind, origin=(4, 0), u=large)
+        unanswered.append(drain.blocks())
+        for block in unanswered[-1]:
+            stands_for[block.span.put.count] += len(block.span) / block.put.chance
+        for block in unanswered.popleft() if len(unanswered) > steps_late else ():
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for[5] / 5 == pytest.approx(stands_for[1] / 4, rel=0.3)
+    assert steps_late or stands_for[5] / 5 == pytest.approx(steps, rel=0.15)

@@ -69,6 +69,8 @@ typedef struct {
     int asked_now, won_now, steps_left;
 } Luck;
 
+enum { LUCK_SIZES = 32 }; /* each within a factor of 4 */
+
 /* What the checks found for a put's fields, as in producer/outline.py. */
 typedef struct {
     uint64_t hash;
@@ -89,7 +91,7 @@ typedef struct Kind {
     int64_t looked_at, last_looked_at; /* of those puts, and in its latest step that had any */
     Thinning thinning;
     Turns turns;
-    Luck luck;
+    Luck luck[LUCK_SIZES];
     uint32_t turn_point; /* where its turns last began, in 2^32nds of its puts; 0 before the first */
     int64_t series_count;
     Series **series;

@@ -271,7 +271,8 @@ static double odds_of(const Rank *rank, const Put *put) {
     if (kind->thinning.granted < kind->thinning.puts) odds *= (double)kind->thinning.granted / (double)kind->thinning.puts;
     if (!kind->declared.target_after && put->number < kind->turns.puts && kind->turns.granted < kind->turns.puts)
         odds *= (double)MAX(1, kind->turns.granted) / (double)kind->turns.puts;
-    return hr_cut_axes(&kind->declared) ? odds * (kind->luck.won + 1) / (kind->luck.asked + 1) : odds;
+    const Luck *luck = hr_luck_of(put->kind, put->fields.bytes);
+    return hr_cut_axes(&kind->declared) ? odds * (luck->won + 1) / (luck->asked + 1) : odds;
 }
 
 static headrace_receipt carry_out(Rank *rank, Put *put) {
@@ -310,8 +311,9 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
         rank->passing_bytes += writer->chunks[i].bytes;
     hr_finish_copying();
+    Luck *luck = hr_luck_of(put->kind, put->fields.bytes);
     if (wanted && (entry->kept || entry->cut_reason == CUT_RING_FULL) && (has_slot || (declared->target_after && !is_target)))
-        put->kind->luck.asked_now++, put->kind->luck.won_now += entry->kept > 0;
+        luck->asked_now++, luck->won_now += entry->kept > 0;
     entry->odds = entry->kept ? (float)odds_of(rank, put) : 1;
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */

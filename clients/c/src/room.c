@@ -133,16 +133,22 @@ int64_t hr_allowed_pieces(Room *room, Series *series, Need need, const Writer *w
 }
 
 void hr_count_luck(Kind *kinds) {
-    enum { LUCK_STEPS = 8 };
+    enum { LUCK_STEPS = 8, LUCKLESS_STEPS = 64 };
     bool was_a_draw = false;
-    for (const Kind *kind = kinds; kind; kind = kind->next) was_a_draw |= kind->luck.won_now > 0;
-    for (; kinds; kinds = kinds->next) {
-        Luck *luck = &kinds->luck;
-        if (luck->asked_now && was_a_draw) {
-            luck->steps_left = luck->won_now < luck->asked_now ? LUCK_STEPS : MAX(0, luck->steps_left - 1);
-            luck->asked = luck->steps_left ? luck->asked * (1 - 1.0 / LUCK_STEPS) + luck->asked_now : 0;
-            luck->won = luck->steps_left ? luck->won * (1 - 1.0 / LUCK_STEPS) + luck->won_now : 0;
+    for (const Kind *kind = kinds; kind; kind = kind->next)
+        for (int size = 0; size < LUCK_SIZES; size++) was_a_draw |= kind->luck[size].won_now > 0;
+    for (; kinds; kinds = kinds->next)
+        for (Luck *luck = kinds->luck; luck < kinds->luck + LUCK_SIZES; luck++) {
+            if (luck->asked_now && was_a_draw) {
+                double kept = 1 - 1.0 / (luck->won_now ? LUCK_STEPS : LUCKLESS_STEPS);
+                luck->steps_left = luck->won_now < luck->asked_now ? LUCK_STEPS : MAX(0, luck->steps_left - 1);
+                luck->asked = luck->steps_left ? luck->asked * kept + luck->asked_now : 0;
+                luck->won = luck->steps_left ? luck->won * kept + luck->won_now : 0;
+            }
+            luck->asked_now = luck->won_now = 0;
         }
-        luck->asked_now = luck->won_now = 0;
-    }
+}
+
+Luck *hr_luck_of(Kind *kind, int64_t bytes) {
+    return &kind->luck[bytes > 0 ? (64 - __builtin_clzll((uint64_t)bytes)) / 2 : 0];
 }

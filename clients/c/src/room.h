@@ -22,6 +22,9 @@ void hr_plan_room(Room *room, Series *all, const Chains *chains, const Budget *b
 /* As a step begins. */
 void hr_count_luck(Kind *kinds);
 
+/* That of the kind's puts of about this size. */
+Luck *hr_luck_of(Kind *kind, int64_t bytes);
+
 /* Whether a target may begin another window. */
 bool hr_may_renew(Room *room);
 

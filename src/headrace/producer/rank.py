@@ -239,7 +239,7 @@ class Rank:
             if isinstance(fields, Whole) and target_after and wanted and not is_target:
                 # It is refused, but having asked, it ends the turns of the chains that hold the slots.
                 chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
-                space.note_luck(kind, has_room=False)
+                space.note_luck(kind, fields.nbytes, has_room=False)
             writer.end()
             budget.note_need(series, self.spend() + afterwards(), 1, fields.nbytes)
             return self._receipt(put, 0, put.count, Reason.RING_FULL)
@@ -278,7 +278,7 @@ class Rank:
             space.passing_bytes += sum(chunk.nbytes for chunk in chunks)
         odds = budget.odds(series, ticket) * earlier.odds(ticket is not None) if kept else 1.0
         if wanted and (kept or cut is RING_FULL):
-            of_room = space.note_luck(kind, kept > 0)
+            of_room = space.note_luck(kind, fields.nbytes, kept > 0)
             odds *= of_room if cutting else 1.0  # samples that are cut short tell their own
         copied_s = self.spend()  # now, so that the entry has it
         entry = PutEntry(

@@ -18,11 +18,16 @@ from headrace.ring.writer import RingWriter
 # Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
 # and only as often as comes to so many looks a put.
 RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
-LUCK_STEPS = 8  # for which a lack of room is remembered
+LUCK_STEPS = 8  # in which room was had: a lack of it is remembered for so many
+LUCKLESS_STEPS = 64  # or for so many without any, since a put that seldom has room needs a longer count
 
 
 class Luck(Struct, gc=False):
-    """How many of a kind's puts asked for room, and got it: lately, and in this step."""
+    """How many of a kind's puts of like size asked for room, and got it: lately, and in this step.
+
+    Whether a put finds room depends on the feeder's pace too, so the odds of the plan's own draw would say
+    far too much for a large array. They are counted instead: see journal/true-chances.md.
+    """
 
     asked: float = 0.0
     won: float = 0.0
@@ -39,7 +44,7 @@ class Space:
         self._new_chains = partial(Chains, len(writer.data), writer.slots_for_puts // 2, random)
         self.chains = self._new_chains()
         self._step_bytes = self._looks_left = 0
-        self._luck = defaultdict[str, Luck](Luck)  # by kind
+        self._luck = defaultdict[tuple[str, int], Luck](Luck)  # by kind, and size within a factor of 4
         self.passing_bytes = 0  # what this step has copied that waits for no target
 
     def rewind(self) -> None:
@@ -86,9 +91,9 @@ class Space:
         fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
         return self.chains.admit(box, whole.cut, nbytes, fits_now)
 
-    def note_luck(self, kind: str, has_room: bool) -> float:
-        """For a put that wanted room, and had time. Returns its odds, going by the kind's last steps."""
-        luck = self._luck[kind]
+    def note_luck(self, kind: str, nbytes: int, has_room: bool) -> float:
+        """For a put that wanted room, and had time. Returns its odds, going by the last steps of its like."""
+        luck = self._luck[kind, nbytes.bit_length() // 2]
         luck.asked_now, luck.won_now = luck.asked_now + 1, luck.won_now + has_room
         return (luck.won + 1) / (luck.asked + 1)
 
@@ -98,6 +103,7 @@ class Space:
         for luck in self._luck.values():
             if luck.asked_now and was_a_draw:
                 luck.steps_left = LUCK_STEPS if luck.won_now < luck.asked_now else max(0, luck.steps_left - 1)
-                luck.asked = (luck.steps_left > 0) * (luck.asked * (1 - 1 / LUCK_STEPS) + luck.asked_now)
-                luck.won = (luck.steps_left > 0) * (luck.won * (1 - 1 / LUCK_STEPS) + luck.won_now)
+                kept = 1 - 1 / (LUCK_STEPS if luck.won_now else LUCKLESS_STEPS)
+                luck.asked = (luck.steps_left > 0) * (luck.asked * kept + luck.asked_now)
+                luck.won = (luck.steps_left > 0) * (luck.won * kept + luck.won_now)
             luck.asked_now = luck.won_now = 0
