@@ -133,6 +133,8 @@ Five pauses of 3 s of an attached stager, on rings of 2 s, gave 7 `link_lost` be
 **What stays.** `lagged` is true of a run that has had no core for as long as half the ring lasts, which was about 1.5 s of the check's 8 MB. D5 can still report that on crowded cores, and was not eased.
 A laggard could be left all the ring but two steps, for twice the time. That was not built: the feeder does not know the limit that a rank has set itself, and a wrong guess would cost the other runs.
 
+**Since then** a laggard's samples are copied out of the ring, and the rings of members that have gone are kept while memory lasts: see [lagging runs](lagging-runs.md).
+
 ## Alone on the machine
 
 With ten cores for each of three runs, `block_ratio` was 1.151, 1.153 and 1.174. With all 32, at 1821a33c, it was 1.205, 1.017 and 0.974.

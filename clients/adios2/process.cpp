@@ -204,6 +204,7 @@ void Process::put(const Frame &frame, int64_t step) {
     double allowed_s = gathering_allowance_s(frame.settings);
     double gathering_s = allowed_s + blocks.bought_s() + hr_own_now_s() - blocks.stop_at;
     blocks.stop_at -= blocks.bought_s();
+    double odds = blocks.turns->odds(blocks.effort); // boxes that are late beyond these lost in no draw
     blocks.turns->learn(std::exchange(blocks.effort, {}), gathering_s, allowed_s, step, longest_span(frame.settings));
     if (step != latest_step) kinds_in_latest_step.clear();
     latest_step = step;
@@ -218,7 +219,7 @@ void Process::put(const Frame &frame, int64_t step) {
             std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
             lap();
             hr_note_gathering(out, {spent_s, excused_s, is_late(box), box.identity, outline ? outline->bytes : 0,
-                                    late / static_cast<double>(boxes[at].size())});
+                                    std::min(1 - odds, late / static_cast<double>(boxes[at].size()))});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),

@@ -25,6 +25,11 @@ bool Turns::has_turn(int64_t number, int halvings) const {
     return granted == places || (number % places * stride + places - from) % places < granted;
 }
 
+double Turns::odds(const Effort &effort) const {
+    if (!effort.halvings && may_be_light(effort.asked_bytes)) return 1;
+    return static_cast<double>(granted) / static_cast<double>(places) / (1 << effort.halvings);
+}
+
 void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span) {
     if (effort.asked_bytes <= 0) return;
     // The first heavy steps have fresh pages to touch, so a far smaller step may go by its own speed.

@@ -29,6 +29,8 @@ class Turns {
     bool are_taken() const { return granted < places; }
     bool has_turn(int64_t number, int halvings = 0) const;
     bool may_be_light(double asked_bytes) const { return asked_bytes <= light_bytes; }
+    // That a block had of a turn, in a step that took this effort. Ask before `learn`.
+    double odds(const Effort &effort) const;
 
     // After a step's gathering. `span` is how many steps a sample's targets reach on, or 0.
     void learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span);

@@ -9,3 +9,5 @@
 **Fix.** None was tried.
 
 **After 7037's fix** the seed was run once more, on shared cores. No feeder crashed, but M2 broke again, by one sample, and D5 found 13 `lagged` with no cause that it knew. So the crashes were not the whole cause.
+
+**Traced and fixed.** Samples were taken from a run when nobody needed their room: see [lagging runs](../lagging-runs.md).

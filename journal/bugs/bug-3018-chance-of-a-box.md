@@ -19,3 +19,5 @@ The test, `test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_say
 A first form of that test also slowed the pace fourfold. Three steps later, nothing from the last third of the boxes was kept. That was not traced.
 
 **Under eight turns.** The plan is now kept there too: the guesses shrink to the mean need of those that had a turn. To scale by the ratio of those few would leave one wild guess, as from a pause, in force for many steps. The tests are `test_a_rank_that_had_time_for_few_boxes_claims_no_certainty_as_its_pace_recovers` and, for C, `test_after_steps_with_time_for_few_boxes_the_first_are_not_certain`.
+
+**What the deadline cuts outside a draw** is in no chance, and is reported as bias: see [true chances](../true-chances.md#time-3018).

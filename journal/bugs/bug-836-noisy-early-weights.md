@@ -19,3 +19,5 @@ Steps are now counted from the first of that rank to reach the stager, and a lar
 **Tests.** `test_the_chances_correct_for_a_burst_before_anything_is_shed_too` in `tests/simulator/test_fair_over_time.py` is the burst as it was before 801's fix, with the same limits on bias and totals.
 It lacks the limit on waits, which that run does not meet (p99 is 21 to 24 s). The run ends while its load is in doubt, so its drain trains on the backlog, as a light load's must: that is a cost of 801's fix.
 `test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_every_step` is in `tests/stager/test_replay_buffer.py`.
+
+**Later.** Where steps had to be joined, the shared draw could leave nothing at all. Each stager now leaves whole samples there: see [true chances](../true-chances.md#the-backlog).

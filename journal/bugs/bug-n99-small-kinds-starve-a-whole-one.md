@@ -13,3 +13,5 @@
 **Cost.** Such a ring stands partly empty in those steps.
 
 **Test.** `test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_late`, for Python and C.
+
+**Its chance** was still wrong behind a late feeder, and within one kind. It is now counted by size: see [true chances](../true-chances.md#room-n99).

@@ -38,6 +38,7 @@ for batch in trainer.batches(256):
                 rank=int(samples.rank[at]),
                 step=int(samples.step[at]),
                 position=samples.position[at].tolist(),
+                chance=float(samples.chance[at]),
                 fields={name: encode(samples[name][at]) for name in samples._fields if name != POSITION},
                 attributes=samples.attributes,
                 refuses_to_guess=refuses_to_guess(samples.attributes),

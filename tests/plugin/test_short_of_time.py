@@ -56,6 +56,14 @@ def test_a_first_heavy_step_keeps_blocks_from_all_over_the_domain(rig, variables
     assert {sample.position[0] // 64 for sample in rig.samples("k")} == {0, 1, 2, 3}
 
 
+def test_blocks_that_the_deadline_cuts_outside_a_draw_are_bias_and_in_no_chance(rig):
+    """The step halves its turn four times, and still runs out long before its last block."""
+    ledger, _ = write(rig, steps=1, variables=1, blocks=2000, work_s=0.005)
+    samples, (bias,) = rig.samples("k"), ledger.bias()
+    assert {sample.chance for sample in samples} == {1 / 16}
+    assert bias.asked == 1 and bias.kept == len(samples) / 2000 < 1 / 32
+
+
 def test_the_turns_begin_no_later_for_heavy_steps_that_are_slow_at_first(rig):
     write(rig, steps=13, variables=4, blocks=25, work_s=0.01, every=3, cold=4)
     assert {6, 9, 12} <= {sample.step for sample in rig.samples("k")}

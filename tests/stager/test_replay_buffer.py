@@ -160,7 +160,7 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
     for step in range(10):
         shop.add(0, step, 1000, 100, width=8)
     shop.buffer.queue.postpone(now=9, after_s=0.5)
-    shop.buffer.thin_backlog_to(90 * 8, 360 * 8)
+    shop.buffer.thin_backlog_to(90 * 8)
     drawn = []
     while shop.buffer.ready:
         drawn += shop.buffer.draw(20)
@@ -171,19 +171,18 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
     assert len(set(priorities(drawn + [draw for draw, _ in shop.dropped]))) == 10_000
 
 
-@pytest.mark.parametrize(("steps", "together"), [(10, 1), (40, 4)])
-def test_stagers_that_have_less_than_a_sample_a_step_to_spare_still_stand_for_every_step(steps, together):
+@pytest.mark.parametrize(("steps", "together"), [(10, 1), (48, 16)])
+def test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_every_step(steps, together):
     stands_for = Counter()
     for place in range(4):
         shop = Shop(seed=place)
         for step in range(steps):
             shop.add(0, step, 100, 10, width=8)
         shop.buffer.queue.postpone(now=steps, after_s=0.5)
-        shop.buffer.thin_backlog_to(3 * 8, 12 * 8)
-        assert shop.buffer.ready == 10
+        shop.buffer.thin_backlog_to(3 * 8, place, stagers=4)
         for draw in shop.buffer.draw(100):
             stands_for[draw.span.put.step // together] += len(draw.span) / draw.chance
-    assert stands_for == pytest.approx(dict.fromkeys(range(10), 400 * together))
+    assert stands_for == pytest.approx(dict.fromkeys(range(steps // together), 400 * together))
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -192,7 +191,7 @@ def test_the_one_sample_that_stands_for_a_backlog_is_never_lost_to_a_later_thinn
     for step in range(600):
         shop.add(step % 8, step, 1, 1)
     shop.buffer.queue.postpone(now=600, after_s=0.5)
-    shop.buffer.thin_backlog_to(SAMPLE_BYTES / 4, SAMPLE_BYTES)
+    shop.buffer.thin_backlog_to(SAMPLE_BYTES / 4, seed % 2, stagers=2)
     while shop.buffer.is_busy:
         shop.buffer.work()
     shop.buffer.thin_to(SAMPLE_BYTES / 10)
@@ -206,7 +205,7 @@ def test_what_is_left_of_a_backlog_also_stands_for_a_sample_that_another_stager_
     for step in range(100):
         shop.add(0, step, 1, 1, chance=1 / 500 if step == 50 else 1)
     shop.buffer.queue.postpone(now=100, after_s=0.5)
-    shop.buffer.thin_backlog_to(left * SAMPLE_BYTES, left * SAMPLE_BYTES)
+    shop.buffer.thin_backlog_to(left * SAMPLE_BYTES, seed % 2, stagers=2)
     assert sum(1 / draw.chance for draw in shop.buffer.draw(100)) == pytest.approx(599)
 
 

@@ -11,7 +11,7 @@ from tests.stager.test_replay_buffer import Shop, priorities
 
 CHORES = {
     "close": lambda buffer: buffer.drop_born_before(float("inf"), Reason.RUN_ENDED),
-    "backlog": lambda buffer: buffer.thin_backlog_to(100, 100),
+    "backlog": lambda buffer: buffer.thin_backlog_to(100),
     "burst": lambda buffer: buffer.thin_to(100),
     "stall": lambda buffer: buffer.set_apart(1000),
 }
@@ -51,5 +51,5 @@ def test_a_first_thinning_of_the_usual_size_takes_several_turns():
     for step in range(18):
         shop.add(0, step, 800, 8, width=8)
     shop.buffer.queue.postpone(30, 2)
-    shop.buffer.thin_backlog_to(100, 100)
+    shop.buffer.thin_backlog_to(100)
     assert shop.buffer.is_busy and 0 < len(shop.dropped) < 600

@@ -9,7 +9,7 @@ typedef struct {
                      `deadline` */
     int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
     int64_t bytes; /* unless 0, those of a late put, which then gives only some of its fields */
-    double late_part; /* of the kind's boxes in this step */
+    double late_part; /* of the kind's boxes in this step, that lost in a draw */
 } Gathering;
 
 /* It holds for the next put. */

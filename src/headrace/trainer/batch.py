@@ -160,11 +160,11 @@ class Samples:
 
     @cached_property
     def chance(self) -> NDArray[np.float64]:
-        """The probability with which it was kept. A mean weighted by its inverse is that of all that was put.
+        """The probability with which it was kept. Weight by its inverse to estimate all that was put.
 
         It is 1 under a light load, and less wherever the keep rate, the policy's weights, a rank's deadline
         or a stager's buffer thinned the stream. A replayed sample has that of its first use, times its
-        weight in replay, and at most 1.
+        weight in replay, and at most 1. It corrects only in part for a rank that is short of time or room.
         """
         return self._each([part.chance for part in self._parts], np.float64)
 

@@ -11,6 +11,7 @@ overflows a buffer.
 
 import logging
 import math
+from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -49,7 +50,6 @@ BETWEEN_TURNS_S = 0.002
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
-MOST_BACKLOG_LEFT = 2.0  # likewise, if so much leaves a sample of more of its steps
 FEW = 8  # samples, which are never too large a stock
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
@@ -510,8 +510,9 @@ class Shuffler:
         if not (limit_bytes := self._bytes_for(stocking.limit_s)) or self.buffer.is_busy:
             return
         if stocking.backlog_after_s:  # the backlog's steps have had their share
-            reserve_bytes = self._bytes_for(stocking.reserve_s)
-            self.buffer.thin_backlog_to(BACKLOG_LEFT * reserve_bytes, MOST_BACKLOG_LEFT * reserve_bytes)
+            stagers = sorted(self._view.members)
+            left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
+            self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
             if self.buffer.is_busy:
                 return
         # Where a few samples make the stock, each large one would set off the thinning that drops it.

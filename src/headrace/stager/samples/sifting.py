@@ -1,12 +1,17 @@
 """Which samples to leave when a backlog is thinned, so that a few stand for the rest.
 
-One of them may stand for a thousand, so their number must not be left to luck. A stager leaves a whole number
-of each stretch of steps, and at least one. Those that already stand for more are likelier to stay, so the
-inverses of the survivors' chances add up to just what the stretch stood for.
+One of them may stand for a thousand, so their number must not be left to luck. Each stager leaves a whole
+number of each stretch of steps, and at least one. Those that already stand for more are likelier to stay, so
+the inverses of the survivors' chances add up to just what the stretch stood for.
+
+If every stager has a part of each step, none of it thinned, and together they can leave a sample of each
+step, they do. Each may then have less than one to leave. So all round by one draw, each shifted by its place,
+and together leave a whole number of that step. It is a power of two, so that they seldom disagree on it.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from math import log2
 from random import Random
 
 import numpy as np
@@ -15,10 +20,12 @@ from headrace.core.samples import PutId
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.sampling import Sieve, threshold_for
 
+SPREAD_BLOCKS = 4  # of a step. A stager that has so many takes it that the others have about as many.
+
 
 class BacklogSieves:
-    def __init__(self, random: Random, chance: Callable[[StoredBlock], float]) -> None:
-        self._random = random
+    def __init__(self, seed: int | None, random: Random, chance: Callable[[StoredBlock], float]) -> None:
+        self._seed, self._random, self._sievings = seed, random, 0
         self._chance = chance  # that a block's samples have had so far
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
 
@@ -26,24 +33,29 @@ class BacklogSieves:
         self._first_steps.setdefault(put.rank, put.step)
 
     def for_share(
-        self, blocks: list[StoredBlock], share: float, most_share: float
+        self, blocks: list[StoredBlock], share: float, place: int, stagers: int
     ) -> Iterator[tuple[StoredBlock, Sieve]]:
-        """Each block with its sieve, which is to be used before the next is asked for.
-
-        They leave about `share` of the samples, or up to `most_share` if each step can then keep one.
-        """
-        for stretch in self._stretches(blocks, most_share * sum(block.waiting for block in blocks)):
+        """Each block with the sieve that leaves about this share. Use it before asking for the next."""
+        self._sievings += stagers > 1  # only those that all make
+        left = share * sum(block.waiting for block in blocks)
+        stretches = self._stretches(blocks, len(blocks))
+        is_spread = len(blocks) >= SPREAD_BLOCKS * len(stretches) and min(map(self._chance, blocks)) == 1
+        if not is_spread or len(stretches) > stagers * left:
+            stretches, stagers = self._stretches(blocks, left), 1
+        for number, stretch in stretches.items():
             if not (own := [block for block in stretch if block.waiting]):  # evicted since the chore began
                 continue
             samples = np.array([block.waiting for block in own], np.float64)
             chances = np.array([self._chance(block) for block in own])
-            left_chance = threshold_for(max(1, round(share * samples.sum())), samples, chances)
-            sieve = Sieve(1.0, self._random)
+            left_by_all = 1 << int(log2(max(1.0, stagers * share * samples.sum())))
+            left_chance = threshold_for(left_by_all / stagers, samples, chances)
+            draw = Random(f"{self._seed} {self._sievings} {number}").random()
+            sieve = Sieve(1.0, self._random, (draw + place / stagers) % 1 if stagers > 1 else None)
             for block, chance in zip(own, chances.tolist(), strict=True):
                 sieve.share = min(1.0, left_chance / chance)
                 yield block, sieve
 
-    def _stretches(self, blocks: list[StoredBlock], most: float) -> list[list[StoredBlock]]:
+    def _stretches(self, blocks: list[StoredBlock], most: float) -> dict[int, list[StoredBlock]]:
         """By step, or by several if they are too many. Ranks may have begun at different steps."""
         steps = [abs(block.span.put.step - self._first_steps[block.span.put.rank]) for block in blocks]
         distinct, shift = set(steps), 0
@@ -52,4 +64,4 @@ class BacklogSieves:
         stretches = defaultdict(list)
         for block, step in zip(blocks, steps, strict=True):
             stretches[step >> shift].append(block)
-        return list(stretches.values())
+        return stretches

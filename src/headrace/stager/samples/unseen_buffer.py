@@ -47,7 +47,7 @@ class UnseenBuffer:
         self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
         self.arrears_share = 0.0  # of the fresh samples in a batch
         self._weights = ReplayWeights(config.training.replay_share)
-        self._sieves = BacklogSieves(random, self._chance)
+        self._sieves = BacklogSieves(config.run.seed, random, self._chance)
         self._thresholds = Thresholds()
         self._overflows = Thresholds()  # the same for arrears and sifted blocks, which only overflows thin
         self.ready = 0  # unseen samples that can be drawn
@@ -154,18 +154,18 @@ class UnseenBuffer:
 
     def thin_arrears_to(self, nbytes: float) -> None:
         """Leave the same share of each step, to stand for the rest."""
-        self._begin(self._sift(self._arrears, nbytes, nbytes))
+        self._begin(self._sift(self._arrears, nbytes))
 
-    def thin_backlog_to(self, nbytes: float, most_bytes: float) -> None:
-        """Leave a few samples of each step to stand for the rest: up to `most_bytes`, if steps are many."""
-        self._begin(self._sift(filter(self.queue.is_overdue, self.queue), nbytes, most_bytes))
+    def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
+        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
+        self._begin(self._sift(filter(self.queue.is_overdue, self.queue), nbytes, place, stagers))
 
-    def _sift(self, waiting: Iterable[StoredBlock], nbytes: float, most_bytes: float) -> Chore:
+    def _sift(self, waiting: Iterable[StoredBlock], nbytes: float, place: int = 0, stagers: int = 1) -> Chore:
         blocks = sorted((block for block in waiting if not block.is_sifted), key=lambda block: block.born)
-        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) <= most_bytes:
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) <= nbytes:
             return
         random = self._random.random
-        for block, sieve in self._sieves.for_share(blocks, nbytes / total, most_bytes / total):
+        for block, sieve in self._sieves.for_share(blocks, nbytes / total, place, stagers):
             if block not in self._unseen:
                 continue
             chance, kept = sieve.share * self._chance(block), []
