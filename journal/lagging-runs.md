@@ -46,8 +46,9 @@ Seed 27217 on two cores. Its faults depend on timing, so the runs differ.
 | Before | A run killed; a restore; a kill; pauses | 9,767 | D5 broke 1,495 times |
 | After | Two feeders killed while a run lags; a cut; no trainers | 0 | D5 held. M2 was not put to the test. |
 | After | A slow run; a cut; pauses | 0 | Both held |
+| After | A paused run; a kill of everything; pauses | 0 | Both held |
 
 The two changes were not run apart. By the trace, keeping departed rings alone would have left the first case, and copies alone the third.
 
-The last of these runs broke D13 once: 2,148 samples were `thinned` while every reading of `status` had a keep rate of 1. The leader's log has an overload 1.3 s before that reading, and 22 samples were dropped as `keep_rate` then.
+The run with a slow run among its faults broke D13 once: 2,148 samples were `thinned` while every reading of `status` had a keep rate of 1. The leader's log has an overload 1.3 s before that reading, and 22 samples were dropped as `keep_rate` then.
 A member ended, so the rate was back at 1 before the judge next looked. The drop's reason was true. The judge is unchanged, so it can fail a sound ensemble in that way.

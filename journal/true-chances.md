@@ -15,7 +15,7 @@ Summed over a run's fresh samples, `1 / chance` should come to what was offered.
 | 8 ranks in turn, 0.5 MB, for 45 s | 1.020 | 1.040 |
 | 8 ranks, 12,800 small samples a second for 40 s; training takes 640 | 1.064 | 1.027 |
 
-The runs after had the first cure below, which thins these large samples as the final one does. In the simulator, four stagers that each take two samples a second under a five-fold load gave 0.36, 0.98, 1.00, 1.00, 1.02 and 1.02 over six seeds.
+The runs after had the second option below. With the last, the first two loads each gave 1.000 in one more run. In the simulator, four stagers that each take two samples a second under a five-fold load gave 0.36, 0.98, 1.00, 1.00, 1.02 and 1.02 over six seeds.
 They now give 0.96 to 1.06. Two stagers under a twenty-fold load gave 1.00 in all twelve runs before, so the simulator alone would have hidden it.
 
 **Why the keep rate stayed at 1 for 30 s.** That is meant: a load counts as an overload only once it has lasted so long, or has filled the memory ([bug 801](bugs/bug-801-light-load-is-shed.md)). The trial lasted just 30 s.
