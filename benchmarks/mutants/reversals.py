@@ -225,12 +225,6 @@ REVERSALS = [
         before=":",
     ),
     Reversal(
-        "I3",
-        "a commit waits longer for a peer whose gradients take long",
-        fixed=" + 2 * disputes.slowest_s",
-        before="",
-    ),
-    Reversal(
         "I11",
         "one pause sidelines nobody, though it holds up the round",
         fixed="(stager in self.relieved or is_held_up) and not is_one_pause",

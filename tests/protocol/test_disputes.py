@@ -7,9 +7,8 @@ each swap, these stories require that no commit builds on it.
 import pytest
 
 from headrace.core.messages import GoBack, Load, Update
+from headrace.core.settings.memory_budget import JOINING_UPDATES
 from headrace.core.stored.records import Phase
-from headrace.protocol.recovery.commits import PEERS_CHECK_S
-from headrace.protocol.replica.speed import Speed
 from tests.protocol.script import Run, story
 from tests.simulator.model import NOT_REPRODUCIBLE
 
@@ -60,20 +59,45 @@ def test_a_late_peer_has_the_wrong_step_undone_and_no_earlier_one(homes, paused,
         run.close_and_audit()
 
 
-def test_a_commit_waits_for_a_peer_whose_gradients_take_long(monkeypatch):
-    with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1.0) as run:
-        (session,) = run.site.posts["stager-1"].program.trainers.sessions.values()
-        timed = Speed.note_gradient
-
-        def note_gradient(speed, *figures):
-            timed(speed, *figures)
-            session.speed.turnaround_s = PEERS_CHECK_S / 2
-
-        monkeypatch.setattr(Speed, "note_gradient", note_gradient)
-        wrong = step_wrongly_without(run, "trainer-1")
-        run.wait(PEERS_CHECK_S + 2)
-        run.resume("trainer-1")
+@pytest.mark.parametrize("checkpoint_every_s", [0.5, 600.0])
+@pytest.mark.parametrize("with_leader", [False, True])
+@pytest.mark.parametrize("paused", [["trainer-1"], ["trainer-1", "stager-1"]], ids=["trainer", "node"])
+def test_a_long_pause_costs_time_and_no_check_though_the_log_is_short(
+    paused, with_leader, checkpoint_every_s
+):
+    with story(
+        homes=(0, 1), checkpoint_every_s=checkpoint_every_s, update_log_mb=1e-6, lost_after_s=15
+    ) as run:
+        wrong = step_wrongly_without(run, *paused)
+        if with_leader:
+            run.restart(run.leader)
+        run.wait(12)
+        assert run.version < wrong + JOINING_UPDATES and run.committed < wrong
+        assert "a trainer on node-1 to check version" in run.waiting_for
+        run.resume(*paused)
         run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
+        run.train(5)
+
+
+def test_a_peer_that_applies_updates_slowly_skips_none_that_it_must_check():
+    with story(homes=(0, 1), compute_s=0.02, checkpoint_every_s=2.0, update_log_mb=1e-6) as run:
+        (session,) = run.site.posts["stager-1"].program.trainers.sessions.values()
+        loads, first = len(run.seen(Load)), run.version
+        for _ in range(8):
+            session.speed.backlog.is_outpaced = True
+            run.pause("trainer-1")
+            run.wait(1)
+            run.resume("trainer-1")
+            run.wait(0.01)
+        assert len(run.seen(Load)) == loads and run.version > first + 2 * JOINING_UPDATES
+
+
+def test_no_round_waits_for_a_third_node():
+    with story(checkpoint_every_s=0.5, update_log_mb=1e-6) as run:
+        run.pause("trainer-2")
+        goal = run.version + 4 * JOINING_UPDATES
+        run.train(4 * JOINING_UPDATES, within_s=8)
+        run.until("it is committed", lambda: run.committed >= goal, 10)
 
 
 @pytest.mark.parametrize(("lost_after_s", "with_leader"), [(5.0, False), (1.0, False), (5.0, True)])
@@ -133,23 +157,29 @@ def test_the_last_commit_waits_for_the_peer_too():
         assert run.committed == wrong - 1
 
 
-def test_a_commit_does_not_wait_long_for_a_peer_that_stays_away():
-    with story(homes=(0, 1), checkpoint_every_s=0.5, lost_after_s=120.0) as run:
-        run.pause("trainer-1", "stager-1")
-        version = run.version + 1
-        run.until("the next commit", lambda: run.committed > version, 7)
+@pytest.mark.parametrize("fault", ["paused node", "dead trainer", "paused trainer", "cut"])
+def test_nothing_waits_for_good_for_a_peer_that_stays_away(fault):
+    waits = {"wait_for_trainer_s": 8.0 if fault == "paused trainer" else 600.0, "wait_for_node_s": 6.0}
+    with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1e-6, waits=waits) as run:
+        if fault == "cut":
+            run.cut("node-0", ["node-1"])
+        elif fault == "dead trainer":
+            run.kill("trainer-1")
+        else:
+            run.pause("trainer-1", *["stager-1"] * (fault == "paused node"))
+        version = run.version + 2 * JOINING_UPDATES
+        run.until("a commit", lambda: run.committed > version, 5 if fault == "dead trainer" else 20)
         version = run.version
         run.until("another, which does not wait", lambda: run.committed > version, 2)
 
 
-def test_nor_for_a_trainer_that_stays_away_while_its_stager_answers():
-    """Until it is found hung it may be asked to save: at most three times, in 10 s. Then comes the wait."""
-    with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
+def test_nor_does_a_stop_past_its_deadline():
+    with story(homes=(0, 1)) as run:
         run.pause("trainer-1")
+        run.train(3)
         version = run.version
-        run.until("the next commit", lambda: run.committed > version, 0.5 + 10 + PEERS_CHECK_S)
-        version = run.version
-        run.until("another, which does not wait", lambda: run.committed > version, 2)
+        run.stop(deadline_s=2.0)
+        run.until("it is committed", lambda: run.committed >= version, 4)
 
 
 def test_a_late_peer_whose_own_two_results_differ_undoes_nothing():
@@ -200,8 +230,19 @@ def test_of_two_nodes_the_faulty_one_does_not_win_however_many_trainers_it_has(f
         assert run.errors == [] and run.restores == [wrong - 1]
 
 
-def test_a_joiner_that_loads_a_wrong_state_does_not_second_it():
+def test_a_joiner_is_given_no_step_that_a_peer_has_yet_to_check():
     with story(homes=(0, 1), stagers=3, update_log_mb=1.0) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        loads, joiner = len(run.seen(Load)), run.add_trainer(2)
+        run.wait(4)
+        assert not any(load.message.version >= wrong for load in run.seen(Load)[loads:])
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 15)
+        run.until("it takes part", lambda: joiner in run.contributors(run.version), 10)
+
+
+def test_a_joiner_that_loads_a_wrong_state_does_not_second_it():
+    with story(homes=(0, 1), stagers=3, update_log_mb=1.0, waits={"wait_for_trainer_s": 1.0}) as run:
         wrong = step_wrongly_without(run, "trainer-1")
         joiner = run.add_trainer(2)
         run.until("it takes part", lambda: joiner in run.contributors(run.version), 10)

@@ -64,6 +64,31 @@ def test_keepers_do_not_take_turns_for_nodes_that_none_can_call():
 
 
 @pytest.mark.long
+@pytest.mark.parametrize(
+    ("nodes", "group_size", "cut", "lost_after_s"),
+    [(4, 1, 1, 5.0), (4, 1, 2, 1.0), (2, 1, 1, 1.0), (4, 2, 2, 1.0), (3, 8, 3, 1.0)],
+)
+def test_no_row_is_declared_lost_however_short_it_or_the_wait_is(nodes, group_size, cut, lost_after_s):
+    with story(homes=tuple(range(nodes)), group_size=group_size, lost_after_s=lost_after_s) as run:
+        view = run.site.posts["stager-0"].program.view
+        before, last = set(view.members), [member for row in view.layout.groups for member in row][-cut:]
+        run.cut(run.leader, [member.node for member in last])
+        run.wait(8)
+        run.until("all take part", lambda: len(run.contributors(run.version)) == nodes)
+        assert {run.stager_id(f"stager-{n}") for n in range(nodes)} == before == set(view.members)
+
+
+@pytest.mark.long
+def test_a_stager_that_only_a_standby_hears_is_kept_for_as_long_as_a_node_is_awaited():
+    with story(waits={"wait_for_node_s": 10}) as run:
+        view, stager = run.site.posts["stager-0"].program.view, run.stager_id("stager-2")
+        run.cut("node-2", [run.leader, "node-0", "node-1"])
+        run.wait(9)
+        assert stager in view.members
+        run.until("it is declared lost", lambda: stager not in view.members, 2)
+
+
+@pytest.mark.long
 @pytest.mark.parametrize(("nodes", "cut_rows"), [(5, 1), (8, 1), (9, 1), (16, 2)])
 def test_whole_rows_that_are_too_few_to_replace_it_are_reached_through_others(nodes, cut_rows):
     with grid(nodes) as site:

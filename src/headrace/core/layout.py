@@ -151,7 +151,10 @@ def arrange(
 def lend_relays(
     groups: tuple[tuple[Member, ...], ...], silent: Container[int], relays: Container[int]
 ) -> tuple[tuple[Member, ...], ...]:
-    """Each row that is all silent exchanges a member for a relay of a row that has another."""
+    """Each row that is all silent exchanges a member for a relay of a row that has another.
+
+    If there is none to spare, as among rows of one, it joins the shortest row that has a relay.
+    """
     rows = [list(row) for row in groups]
     spares = [
         (row, column) for row in rows for column in [c for c, each in enumerate(row) if each.id in relays][1:]
@@ -159,7 +162,11 @@ def lend_relays(
     cut_off = [row for row in rows if all(member.id in silent for member in row)]
     for row, (lender, column) in zip(cut_off, spares, strict=False):
         row[-1], lender[column] = lender[column], row[-1]
-    return tuple(map(tuple, rows))
+    reached = [row for row in rows if any(member.id in relays for member in row)]
+    for row in cut_off[len(spares) :] if reached else ():
+        min(reached, key=len).extend(row)
+        row.clear()
+    return tuple(tuple(row) for row in rows if row)
 
 
 def _fill_rows(

@@ -43,7 +43,7 @@ from headrace.keeper.relays import Relays
 from headrace.protocol.log.commit_log_events import BatchesArrived
 from headrace.protocol.recovery.catch_up import Donors
 from headrace.protocol.round.coordinator import Coordinator
-from headrace.protocol.run.membership import Membership
+from headrace.protocol.run.membership import DonorsNamed, Membership
 
 MAX_BACKLOG_BYTES = 1 << 20
 
@@ -235,6 +235,7 @@ class Broadcaster(Receiver):
                         for partial in commit_log.log_state.accounts[member].used
                     ],
                     verdicts=self._verdicts(own),
+                    heard={m: status.sent_at for m in members if (status := membership.seen[m].status)},
                 ),
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,
@@ -263,6 +264,8 @@ class Broadcaster(Receiver):
                 joining=JoiningTerms(error=error, model_may_change=model_may_change, weights=weights),
                 samples=replace(sharing.orders[g], trains_on=trains_on, past=past),
             )
+            if heard:
+                membership.step(DonorsNamed(assignment.recovery), now)
             for relay in chosen:
                 link = self.links[relay]
                 if relay == assignment.first_relay or self._told.get(link) != assignment.heartbeat:

@@ -32,7 +32,9 @@ class CheckpointLinks(Receiver):
         for part, donor in enumerate(donors):
             link = host.dial(donor.address, self)
             link.send(Hello(0, donor.id, "catch_up"))
-            link.send(WantSnapshot(ask.version, Share(part, len(donors)), ask.state, ask.source))
+            link.send(
+                WantSnapshot(ask.version, Share(part, len(donors)), ask.state, ask.source, is_for_commit=True)
+            )
             self._donors[link] = donor.id
 
     def step(self, event: CheckpointEvent) -> None:

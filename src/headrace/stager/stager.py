@@ -28,7 +28,6 @@ from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
-from headrace.protocol.replica.waits import is_swamped
 from headrace.stager.control import Uplink
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
@@ -314,13 +313,14 @@ class Stager(Receiver):
             heartbeat=assignment.heartbeat,
             number=self._statuses,
             version=version,
+            sent_at=view.host.now(),
             node=NodeStatus(
                 trainers=len(trainers.sessions) - len(candidates),
                 active=len(active),
                 absent=trainers.absent(),
                 replicas=sum(session.replica.sent >= max(version, 0) for session in active),
                 holds=max((session.replica.version for session in active), default=-1),
-                main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
+                main=main if trainers.is_staying(main) else 0,
                 leaving=max((replica.leaving for replica in attached), default=-1),
                 leavers=tuple(replica.leaver for replica in attached if replica.leaver),
                 ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
@@ -329,7 +329,9 @@ class Stager(Receiver):
                 computed_from=foremost.computed_from if foremost else 0,
                 disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
                 left_with=trainers.left_with,
-                is_swamped=is_swamped(active, view.facts, view.clock()),
+                supplied=max(
+                    (each.supplied(self._log.newest_run, view.facts) for each in attached), default=-1
+                ),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
             gradients=GradientStatus(
@@ -376,6 +378,7 @@ class Stager(Receiver):
                 catching_up=bool(view.catch_up_from.recent()),
                 fetches_last=self.trainers.last_checkpoint.holds_up_the_close,
                 failed=tuple(self._log.failed),
+                room=view.budget.unchecked_updates,
             ),
             samples=SampleStatus(
                 unseen=self._shuffler.held_samples + undone

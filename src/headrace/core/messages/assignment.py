@@ -45,6 +45,7 @@ class RoundOrders(Struct, array_like=True):
     like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
     compute_s: float = 0.0  # a gradient's usual time, for trainers that have yet to time their own
     steps_down: dict[int, Natural] = {}  # of slow members, who only pass it on to the next leader
+    heard: dict[int, float] = {}  # the `sent_at` of each member's last status: see replica/main_role.py
 
 
 class VoteTerms(Struct, frozen=True, array_like=True):
@@ -55,6 +56,10 @@ class VoteTerms(Struct, frozen=True, array_like=True):
     is_abandoned: bool = False  # they put their copies back
     beyond_dispute: int = 0  # the latest version of which that is so: see protocol/round/disputes.py
     lone_steps: tuple[tuple[int, int], ...] = ()  # earlier ones of which it is not so, as (first, end)
+    unchecked: int = 0  # if not 0, the first version that a second node is still to check: see checkers.py
+
+    def is_unchecked(self, version: int) -> bool:
+        return 0 < self.unchecked <= version
 
     def may_dispute(self, version: int) -> bool:
         return version > self.beyond_dispute or any(first <= version < end for first, end in self.lone_steps)

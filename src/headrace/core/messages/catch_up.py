@@ -22,6 +22,7 @@ class WantSnapshot(Message):
     share: Share = WHOLE
     state: int = 0  # from the leader: that version's digest on record, which the stager may never have heard
     source: FileRef | None = None  # see Save
+    is_for_commit: bool = False  # the leader then waits for a second node's check, so the donor need not
 
 
 class Snapshot(Message):

@@ -51,7 +51,9 @@ class NodeStatus(Struct, array_like=True, gc=False):
     disputes: Natural = 0  # a version for which a replica has twice got another than that
     computed_from: Natural = 0  # the replica of `checked` has itself computed every step after this version
     left_with: int = -1  # the latest version with which a trainer has left of its own accord
-    is_swamped: bool = False  # see protocol/replica/waits.py
+    supplied: int = (
+        -1
+    )  # how far a live replica can go by the updates that are here; -1 if none goes by updates
 
 
 class OfferStatus(Struct, array_like=True, gc=False):
@@ -125,6 +127,7 @@ class CatchUpStatus(Struct, array_like=True, gc=False):
     catching_up: bool = False  # bytes of an update or a snapshot that it asked for have just arrived
     fetches_last: bool = False  # see stager/training/last_checkpoint.py
     failed: tuple[int, ...] = ()  # see FailedDonors
+    room: Natural = 2  # for so many updates that another node has yet to check
 
 
 class SampleStatus(Struct, array_like=True, gc=False):
@@ -154,6 +157,7 @@ class Status(Message):
     sums: SumStatus
     catch_up: CatchUpStatus
     samples: SampleStatus
+    sent_at: float = 0.0  # on its node's clock
 
     @property
     def needs_help(self) -> bool:

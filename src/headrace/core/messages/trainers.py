@@ -113,6 +113,12 @@ class StartBy(Message):
     time: float
 
 
+class MainLease(Message):
+    """Where the trainer's lease is in the shared memory: see protocol/replica/main_role.py."""
+
+    offset: Natural
+
+
 class MeanArrived(Message):
     """These elements of a mean are in place. It counts only if an Update later has the same token."""
 

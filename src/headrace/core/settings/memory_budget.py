@@ -66,6 +66,11 @@ class Budget(NamedTuple):
     error: str  # why these models do not fit
 
     @property
+    def unchecked_updates(self) -> int:
+        """The most that are kept for another node to check. A trainer that is ahead has no backlog."""
+        return max(self.log_updates, self.backlog_updates)
+
+    @property
     def transit_bytes(self) -> float:
         """For blocks on their way in or through: the half of the overhead that is not for batches."""
         return BATCH_SHARE * SAMPLE_OVERHEAD * (self.unseen_bytes + self.reservoir_bytes)

@@ -6,7 +6,8 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
     a trainer is absent   its stager sees that the process lives (`Status.absent`), but it does not answer. It
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
-                          wait is shorter: `training.wait_for_node_s`, from when it fell silent.
+                          wait is shorter: `training.wait_for_node_s`, from when it fell silent. Its last word
+                          that they all need a snapshot stands until the leader names it a donor.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
 checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
@@ -19,11 +20,10 @@ from typing import NamedTuple
 from headrace.core.messages import Status
 from headrace.core.settings.config import Config
 from headrace.protocol.log.commit_log import CommitLog
-from headrace.protocol.run.membership import DEAF_S, Membership
+from headrace.protocol.run.membership import DEAF_S, RESTART_S, Membership, Seen
 
 MOST_NAMED = 4
 TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
-RESTART_S = 5.0  # for a stager that has been expelled to start afresh and join
 ATTACH_S = 2.0  # for a trainer that is not busy to find its new stager
 
 
@@ -32,6 +32,7 @@ class Awaited(NamedTuple):
     version: int  # the latest that it may hold
     left_s: float
     is_node: bool
+    is_stuck: bool = False  # it holds just that version, and can get no further by itself
 
 
 class Absences:
@@ -44,6 +45,7 @@ class Absences:
         self._needed_at = self._surveyed_at = now
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+        self._stuck: set[str] = set()  # those among them whose last word stands
         self._has_returned: dict[str, bool] = {}  # of those among them whose stagers have been expelled
         self._woken: dict[str, int] = {}  # those of `Membership.woken` that have had their time
 
@@ -74,7 +76,7 @@ class Absences:
                     self.awaited.append(Awaited(name, absent.version, left_s, False))
         for node, version in () if past_deadline else nodes.items():
             if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
-                self.awaited.append(Awaited(f"node {node}", version, node_s, True))
+                self.awaited.append(Awaited(f"node {node}", version, node_s, True, node in self._stuck))
 
     def _spare_returning(self, now: float) -> None:
         """Even if its wait has run out, a node gets time as its old stager wakes and as its new one joins."""
@@ -134,12 +136,21 @@ class Absences:
         """With the latest version that each may hold. A restarted stager speaks for its whole node."""
         membership, nodes = self._membership, dict(self._commit_log.log_state.lost_nodes)
         answering = {status.stager for status in statuses}
-        for stager, seen in membership.seen.items():
-            if stager not in answering and stager in membership.members and seen.may_have_trainers:
-                nodes[seen.member.node] = self._commit_log.version
+        members = membership.members
+        silent = [seen for s, seen in membership.seen.items() if s not in answering and s in members]
+        moving = {seen.node for seen in silent if not self._is_stuck(seen)}
+        stuck = {
+            seen.node: seen.status.node.holds for seen in silent if seen.status and seen.node not in moving
+        }
+        nodes |= stuck | dict.fromkeys(moving, self._commit_log.version)
+        self._stuck = set(stuck)
         for stager in answering if nodes else ():
             nodes.pop(membership.seen[stager].member.node, None)
-        return nodes
+        return {node: held for node, held in nodes.items() if held >= 0}
+
+    def _is_stuck(self, seen: Seen) -> bool:
+        absent = seen.status.node.absent if seen.status and self.is_patient else ()
+        return seen.stuck_at is not None and not absent
 
 
 def describe(awaited: list[Awaited]) -> str:

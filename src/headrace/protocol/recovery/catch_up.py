@@ -52,6 +52,7 @@ class UpdatesPassedOn:
     lacks: int  # the oldest update that one of this node's trainers still waits for, or 0
     joining: bool  # one of them waits for a snapshot
     snapshot: int = 0  # the version of the one that is on its way, if any
+    has_trainers: bool = False
 
 
 @dataclass(slots=True)
@@ -170,8 +171,9 @@ class UpdateLog:
                 if _is_our_turn(decision.version, run):
                     self._our_turns.add(decision.version)
                 return [PassUpdatesOn()]
-            case UpdatesPassedOn(lacks, joining, snapshot):
-                self._trim(min(snapshot + 1, lacks or snapshot + 1) if joining else lacks, run)
+            case UpdatesPassedOn(lacks, joining, snapshot, has_trainers):
+                waited_for = min(snapshot + 1, lacks or snapshot + 1) if joining else lacks
+                self._trim(waited_for, run.budget.unchecked_updates if has_trainers else 1, run)
             case UpdateFetched():
                 self._retry_at = 0.0
                 self.failed.clear_of(self._source)
@@ -185,11 +187,13 @@ class UpdateLog:
                 self.entries, self._our_turns, self.newest_run, self.older = {}, set(), (1, 0), []
         return []
 
-    def _trim(self, waited_for: int, run: RunFacts) -> None:
+    def _trim(self, waited_for: int, room: int, run: RunFacts) -> None:
         """Our own trainers will need whatever follows the update, or the snapshot, that they wait for."""
         newest = sorted(self.entries)[-JOINING_UPDATES:]
         affordable = newest[-run.budget.backlog_updates :]
         needed = {newest[-1], *(version for version in affordable if 0 < waited_for <= version)}
+        # I3: an update stays until a second node has checked it.
+        needed.update(filter(run.vote.is_unchecked, sorted(self.entries)[-room:]))
         spare = sorted(self.entries.keys() - needed, key=lambda each: (each in self._our_turns, each))
         for version in spare[: max(0, len(self.entries) - run.budget.log_updates)]:
             del self.entries[version]

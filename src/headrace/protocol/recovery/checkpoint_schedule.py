@@ -77,6 +77,8 @@ class CheckpointSchedule:
         statuses, absences = outlook.statuses, self.absences
         has_donors = bool(self.commits.donors(statuses))
         is_needed = outlook.final or any(status.node.active or status.offer.weights for status in statuses)
+        # A moment's silence of the only node with trainers does not begin the wait for a restore anew.
+        is_needed = is_needed or any(each.catch_up.blank for each in self._rounds.last_statuses())
         # A trainer that is about to be refused is no reason to restore.
         is_needed = is_needed or (
             any(each.offer.model for each in statuses) and self.commits.offers.model_may_change
@@ -101,7 +103,12 @@ class CheckpointSchedule:
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
-        if self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S and not self._rounds.vote.is_stuck:
+        checkers = self._rounds.checkers
+        is_unconfirmed = self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S
+        unchecked_by = self.commits.awaited_checkers(now.awake - WORTH_TELLING_S)
+        if unchecked_by := unchecked_by or (checkers.holding_up_rounds() if is_unconfirmed else []):
+            self.waiting_for = checkers.describe(unchecked_by)
+        elif is_unconfirmed and not self._rounds.vote.is_stuck:
             self.waiting_for = self.absences.describe_vote()
         elif self.commits.is_cut_from_donors:
             self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"

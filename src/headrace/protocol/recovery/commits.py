@@ -51,7 +51,6 @@ RETRY_S = 0.2
 MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
 AVOIDED_S = 120.0  # a donor that a failure was put down to, while there are others
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
-PEERS_CHECK_S = 5.0  # the longest that a commit on one node's word waits for another's
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
 
@@ -65,7 +64,8 @@ class _CommitAttempt:
     takeover: Takeover | None
     nodes: tuple[str, ...] = ()  # the donors'
     stored: Snapshot | None = None  # from when it is on enough disks until it is entered
-    awaits_peers_until: float = math.inf
+    stored_at: float = 0.0
+    awaits_checkers: bool = True  # until a stop's deadline
 
 
 class Commits:
@@ -168,6 +168,13 @@ class Commits:
             for s in statuses
             if s.node.replicas or (self._commit_log.pointer.decision is None and s.offer.model)
         ]
+
+    def awaited_checkers(self, since: float) -> list[str]:
+        """The nodes for which a stored checkpoint has been waiting since then, or longer."""
+        attempt = self._attempt
+        if not (attempt and attempt.stored and attempt.awaits_checkers and attempt.stored_at <= since):
+            return []
+        return self._rounds.checkers.holding_up_commit(attempt.stored.version, attempt.nodes)
 
     def is_ruined(self, outlook: Outlook) -> bool:
         commit = self._commit_log.pointer.commit
@@ -316,7 +323,7 @@ class Commits:
             return self.close()
         if self._attempt.stored:
             if outlook.past_deadline:
-                self._attempt.awaits_peers_until = -math.inf
+                self._attempt.awaits_checkers = False
             return self._enter_once_checked(self._attempt, self._attempt.stored, now)
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
@@ -332,7 +339,7 @@ class Commits:
         for effect in attempt.machine.step(event, now.awake):
             match effect:
                 case Enter(snapshot):
-                    attempt.stored, attempt.awaits_peers_until = snapshot, now.awake + PEERS_CHECK_S
+                    attempt.stored, attempt.stored_at = snapshot, now.awake
                     effects += [ReleaseDonors(), *self._enter_once_checked(attempt, snapshot, now)]
                 case GiveUp():
                     effects += self._on_given_up(attempt, effect, now)
@@ -359,12 +366,10 @@ class Commits:
     def _enter_once_checked(
         self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant
     ) -> list[ScheduleEffect]:
-        disputes = self._rounds.disputes
-        if disputes.bear_on(snapshot.version):  # I3: nothing that builds on a disputed version is committed
+        # I3: nothing that builds on a disputed version is committed.
+        if 0 < self._rounds.disputes.first_disputed <= snapshot.version:
             return []
-        may_come = disputes.may_come(snapshot.version, attempt.nodes)
-        # I3: a commit on one node's word waits for a peer that is on its way.
-        if may_come and now.awake < attempt.awaits_peers_until + 2 * disputes.slowest_s:
+        if self.awaited_checkers(now.awake):  # I3: nor on a step that a second node has yet to check
             return []
         attempt.stored = None
         return self._on_stored(attempt, snapshot, now)

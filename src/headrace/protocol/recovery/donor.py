@@ -234,7 +234,14 @@ class SnapshotDonor:
                 fits = [h for h in fits if (h.snapshot.file.number, h.offer) in offered]
             # One that is still arriving may be slow, so it is the last resort.
             fits = [h for h in fits if h.phase is not SharePhase.ARRIVING] if able else fits
-            if held := next((h for h in reversed(fits) if h.phase is not SharePhase.UNCONFIRMED), None):
+            ready = [
+                h
+                for h in fits
+                if h.phase is not SharePhase.UNCONFIRMED
+                # I3: a joiner is given no step that a second node has yet to check.
+                if wanted.is_for_commit or not run.vote.is_unchecked(h.snapshot.version)
+            ]
+            if held := next(reversed(ready), None):
                 self._requests.pop(reader, None)
                 held.readers.setdefault(reader, [])
                 effects.append(AnswerReader(reader, held.snapshot))

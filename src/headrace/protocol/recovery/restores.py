@@ -101,13 +101,15 @@ class Restores:
             at_hand, now.awake
         )
         self.lacks_after = at_hand if is_lacking else None
+        awaited = self._absences.holding_more_than(at_hand)
         if (
-            self._absences.holding_more_than(at_hand)  # I20: it is only busy
+            any(not each.is_stuck for each in awaited)  # I20: it is only busy
             or self._is_catching_up(statuses)
         ):
             self._replica_seen_at = now.awake
         self._spare_latecomers(statuses, now)
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
+        gone &= not any(each.is_stuck for each in awaited)  # I20: its version is committed once it answers
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
         self._commits.is_state_lost = gone and ruined and not (best or has_copies)
         if commit and self._commits.is_state_lost:

@@ -20,7 +20,6 @@ from headrace.core.messages import (
     Repeat,
     Update,
 )
-from headrace.core.messages.assignment import VoteTerms
 from headrace.core.messages.status import Leaver
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
@@ -76,6 +75,15 @@ class RemoteReplica:
         is_there = not 0 <= self.sent < self.leaving or checkpoint < self.leaving < restored_at
         return self.leaver is not None and is_there
 
+    def supplied(self, log: tuple[int, int], run: RunFacts) -> int:
+        """See NodeStatus. `log` is its stager's newest unbroken run of updates."""
+        if self.dissent:
+            return run.version
+        if self.version < 0 or self._loading is not None or self.skips_ahead or self.stays_put(run):
+            return -1
+        first, last = log
+        return last if first <= self.sent + 1 <= last else self.sent
+
     def keeps_undone_training(self, run: RunFacts) -> bool:
         """A snapshot would destroy what may be the only copy, for a run that has no more use for it.
 
@@ -93,7 +101,7 @@ class RemoteReplica:
         """The version whose update it is ready to be sent, for the first time or to repeat it; or 0."""
         if self.dissent:
             return 0
-        terms = _vote_terms(run)
+        terms = run.vote
         if self.sent == run.version:
             is_able = self.has_copy and not (self.is_repeated or self.owed)
             return run.version if terms.wants_repeats and is_able else 0
@@ -109,7 +117,12 @@ class RemoteReplica:
         """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
         has_donor = run.assignment is not None and run.assignment.recovery.has_replica
         is_free = self.follows_updates and not run.closing
-        return has_donor and is_free and self._speed.backlog.is_hopeless(run.version - self.version)
+        if not (has_donor and is_free):
+            return False
+        goal = run.version
+        if run.vote.unchecked:
+            goal = min(goal, run.vote.unchecked)  # I3: it skips no step that it is needed to check
+        return self._speed.backlog.is_hopeless(goal - self.version)
 
     # Moving it. Each of these messages is owed an answer.
 
@@ -121,7 +134,7 @@ class RemoteReplica:
 
     def send_update(self, at_hand: ev.UpdateAtHand, run: RunFacts, applied_in: int) -> Message:
         """`applied_in` is the latest version that has one of this trainer's gradients."""
-        decision, terms = at_hand.decision, _vote_terms(run)
+        decision, terms = at_hand.decision, run.vote
         is_lone_step = terms.is_lone_step and applied_in == decision.version == run.version
         update = Update(decision, at_hand.offset, run.version, at_hand.token, is_lone_step)
         message = Repeat(update) if decision.version == self.sent else update
@@ -176,7 +189,7 @@ class RemoteReplica:
             self._check(update.decision.version - 1, update.decision.base_state)
 
     def _pursue(self, dissent: Dissent, run: RunFacts) -> Message | None:
-        if _vote_terms(run).may_dispute(dissent.version):
+        if run.vote.may_dispute(dissent.version):
             if self.disputes:
                 return None
             if self.is_repeated:
@@ -234,7 +247,3 @@ class RemoteReplica:
         founding = run.assignment.recovery.founding if run.assignment and version >= 0 else 0
         self._told_committed = Committed(version, restore, state, replacement, founding)
         return [] if self._told_committed == told else [self._told_committed]
-
-
-def _vote_terms(run: RunFacts) -> VoteTerms:
-    return run.assignment.vote if run.assignment else VoteTerms()

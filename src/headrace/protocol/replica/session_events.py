@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
+from headrace.core.messages.assignment import VoteTerms
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.monitoring.measures import Measures
 from headrace.core.settings.memory_budget import Budget
@@ -33,6 +34,10 @@ class RunFacts:
     closing: bool = False
     members: Container[int] = ()
     routes: Routes | None = None
+
+    @property
+    def vote(self) -> VoteTerms:
+        return self.assignment.vote if self.assignment else VoteTerms()
 
 
 @dataclass(slots=True)

@@ -37,22 +37,6 @@ def owed_s(session: TrainerSession, run: RunFacts, node_time: float, now: float)
     return session.usual_s if is_owed and not _sits_out(session, run.version, node_time, now) else 0.0
 
 
-def is_swamped(active: list[TrainerSession], run: RunFacts, now: float) -> bool:
-    """Whether the node is about to lose updates, only because its gradients take long.
-
-    One of its quickest replicas has all that may wait for it, and has been computing for no longer than it
-    may need. So a pause, or a replica that is slow at applying them, is not waited for.
-    """
-    # The last gradient's time may include a pause, and the first's a compilation.
-    holding = (each for each in active if each.replica.follows_updates and each.last_gradient > 1)
-    needs_s = {each: min(each.speed.compute_s, each.usual_s) for each in holding if each.speed.compute_s}
-    return any(
-        each.is_computing and now - each.heard_at < 2 * need_s <= 4 * min(needs_s.values())
-        for each, need_s in needs_s.items()
-        if len(each.replica.owed) >= run.budget.backlog_updates
-    )
-
-
 def _sits_out(session: TrainerSession, version: int, node_time: float, now: float) -> bool:
     """It was told that it is too late for this round, and has not begun though it could have."""
     is_ready = session.replica.version == version and session.supply.is_complete and not session.is_computing

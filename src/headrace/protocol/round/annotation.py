@@ -20,12 +20,12 @@ def annotate(
     previous: Decision,
     model: ModelSpec,
     log_state: LogState,
-    statuses: Iterable[Status],
+    statuses: Iterable[Status | None],
     ensemble_ranks: int = 0,
 ) -> tuple[Decision, list[PartialSum]]:
     """The decision, and its partial sums without their measures, which the ledger keeps only pooled.
 
-    `statuses` has the latest of every member but the sidelined, suspected or not. `ensemble_ranks` are those
+    `statuses` has the latest of every member, or None if it has not been heard. `ensemble_ranks` are those
     of all simulations together, if the run is an ensemble and run.toml has their number.
     """
     step = log_state.furthest_step
@@ -52,9 +52,16 @@ def annotate(
     ]
 
 
-def _choose_main(main: int, partials: list[PartialSum], statuses: Iterable[Status]) -> int:
-    """It stays for as long as it is there. Logging is what makes it miss rounds, so a miss is no reason."""
+def _choose_main(main: int, partials: list[PartialSum], statuses: Iterable[Status | None]) -> int:
+    """It stays until it has died or left, or its node is lost. While it lives it may be writing files."""
     contributors = [contribution.trainer for partial in partials for contribution in partial.contributions]
-    if main in contributors or (main and any(status.node.main == main for status in statuses)):
+    if main in contributors or (main and any(_may_have(status, main) for status in statuses)):
         return main
     return min(contributors)
+
+
+def _may_have(status: Status | None, main: int) -> bool:
+    """A stager that paused just after the trainer's gradient has yet to hear that it became the main one."""
+    if status is None or status.node.main == main:
+        return True
+    return any(each.trainer == main for sealed in status.gradients.partials for each in sealed.contributions)

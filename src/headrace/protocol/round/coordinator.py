@@ -17,6 +17,8 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
 from headrace.core.messages.assignment import VoteTerms
@@ -27,6 +29,7 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
+from headrace.protocol.round.checkers import Checkers
 from headrace.protocol.round.disputes import Disputes
 from headrace.protocol.round.round import (
     Event,
@@ -181,6 +184,7 @@ class Coordinator:
         self._wake_at = float("inf")
         self._turnout: Turnout | None = None  # of the version that was last proposed
         self.disputes = Disputes(commit_log)
+        self.checkers = Checkers(commit_log, membership, self.disputes, config, now)
         self._open()
 
     @property
@@ -202,7 +206,7 @@ class Coordinator:
 
     @property
     def terms(self) -> VoteTerms:
-        return self.disputes.added_to(self.vote.terms)
+        return replace(self.disputes.added_to(self.vote.terms), unchecked=self.checkers.unchecked)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -218,7 +222,9 @@ class Coordinator:
         return now >= self.times.paced_at + self._membership.reading_gap_s
 
     def unconfirmed_s(self, now: float) -> float:
-        """For how long something has been waiting for a second computation of the current version."""
+        """For how long something has been waiting for a second computation of a step."""
+        if self.checkers.holding_up_rounds():
+            return now - self.decided_at
         vote = self.vote
         return 0.0 if vote.state or vote.awaited_since is None else now - vote.awaited_since
 
@@ -260,7 +266,9 @@ class Coordinator:
             case Reported(statuses):
                 self._rows.hear(statuses)
                 for status in statuses:
-                    self.disputes.hear(self._membership.seen[status.stager].node, status, now)
+                    node = self._membership.seen[status.stager].node
+                    self.disputes.hear(node, status, now)
+                    self.checkers.hear(node, status, now)
                 self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
@@ -355,6 +363,9 @@ class Coordinator:
             return []
         if commit_log.is_starting_afresh:  # I1: no round takes the number that a new model is taking
             return []
+        # I3: no round pushes an update out of the log that a second node has yet to check.
+        if self.round.planned is None and self.checkers.holding_up_rounds():
+            return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         if self.round.planned is None and self._quarantined - self._quarantine.at(
@@ -427,6 +438,7 @@ class Coordinator:
             membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
         self.disputes.review(now)
+        self.checkers.review(now)
         frozen |= self.disputes.upheld > 0
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
@@ -606,8 +618,8 @@ def _annotated(
 ) -> tuple[Decision, list[PartialSum]]:
     previous = commit_log.pointer.decision
     assert previous is not None and rounds.layout.model is not None
-    sidelined, seen = rounds.sidelined(), membership.seen
-    statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
+    seen = membership.seen
+    statuses = (seen[stager].status for stager in membership.members if stager in seen)
     settings = config.simulation
     ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
     model, log_state = rounds.layout.model, commit_log.log_state

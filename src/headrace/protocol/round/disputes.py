@@ -9,10 +9,8 @@ copy back and *disputes* that version (protocol/replica/remote_replica.py).
     upheld          that has not happened within a roll call. It is an even split: rounds stop, the copy is
                     committed, and a restore undoes all that was built on that version.
 
-A commit cannot be undone, so it waits a little for a peer that is on its way (protocol/recovery/commits.py).
+checkers.py says what waits for such a peer.
 """
-
-from collections.abc import Container
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -33,13 +31,8 @@ class Disputes:
         self._once, self._twice = BitMap(), BitMap()  # the uncommitted steps that so many nodes have computed
         self._checked: dict[str, int] = {}  # by node, as far as those have it
         self._wary_until = 0
-        self._foremost = (0, "")  # the latest version that any node has checked, and that node
         self._raised_at: dict[int, float] = {}  # by version. A dispute outlives the trainer that raised it.
         self._upheld: list[int] = []
-        self._computes_s: dict[str, float] = {}  # by node, while a replica there is on its way
-        # By node: the version from which a replica there may go on by updates. It outlives their stager.
-        self._coming = dict(commit_log.log_state.lost_nodes)
-        self._coming |= {member.node: commit_log.version for member in commit_log.log_state.layout.members()}
 
     @property
     def _settled(self) -> int:
@@ -77,27 +70,20 @@ class Disputes:
         return self._commit_log.version < self._wary_until
 
     @property
-    def slowest_s(self) -> float:
-        """A peer checks only between its gradients, which take up to this long, and may miss their rounds."""
-        return max(self._computes_s.values(), default=0.0)
+    def first_disputed(self) -> int:
+        """Upheld or not; or 0."""
+        return min(filter(self._is_open, self._raised_at), default=0)
 
     def second(self, version: int) -> None:
         self._twice.add(version)
 
     def hear(self, node: str, status: Status, now: float) -> None:
-        checked, furthest = min(status.node.checked, self._commit_log.version), self._foremost[0]
+        checked = min(status.node.checked, self._commit_log.version)
         known = max(self._checked.get(node, 0), status.node.computed_from, self._settled)
         if checked > known:
             self._checked[node], steps = checked, BitMap(range(known + 1, checked + 1))
             self._twice |= steps & self._once
             self._once |= steps
-        if checked > furthest:
-            self._foremost = checked, node
-        if status.node.replicas or status.node.yet_to_vote:
-            self._coming[node], self._computes_s[node] = status.node.holds, status.gradients.compute_s
-        elif not status.node.absent:
-            self._coming.pop(node, None)
-            self._computes_s.pop(node, None)
         if 0 < status.node.disputes <= self._commit_log.version:
             self._raised_at.setdefault(status.node.disputes, now)
 
@@ -110,19 +96,3 @@ class Disputes:
             self._checked = {node: each for node, each in self._checked.items() if each > settled}
             self._once.remove_range(0, settled + 1)
             self._twice.remove_range(0, settled + 1)
-
-    def bear_on(self, version: int) -> bool:
-        """Whether this version is disputed, or builds on one that is."""
-        return any(each <= version and self._is_open(each) for each in self._raised_at)
-
-    def may_come(self, version: int, donors: Container[str]) -> bool:
-        """Whether a replica on another node than the donors' is on its way to check this version."""
-        settled, (furthest, foremost) = self.beyond_dispute, self._foremost
-        # Whoever has yet to compute a lone step is awaited, though others have loaded what was built on it.
-        lone = [range(first - 1, min(end - 1, version)) for first, end in self.lone_steps()]
-        if any(holds in bases for bases in lone for holds in self._coming.values()):
-            return True
-        return version > settled and any(
-            holds >= settled and node not in donors and (node != foremost or furthest < version)
-            for node, holds in self._coming.items()
-        )

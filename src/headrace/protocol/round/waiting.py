@@ -64,10 +64,6 @@ class Waiting:
 
     def holds_back(self, answering: list[Status], now: float) -> bool:
         """Whether to make no plan yet."""
-        nodes = [status.node for status in answering if status.node.active]
-        # I3: no node runs so far ahead of the only ones that can check its steps that they need a snapshot.
-        if len(nodes) > 1 and sum(not node.is_swamped for node in nodes) == 1:
-            return True
         return self._majority.is_behind(answering, now)
 
     def choose(

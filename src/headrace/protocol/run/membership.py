@@ -7,8 +7,8 @@ states.
     suspected    it has left a recent heartbeat unanswered, or its pulses have stopped (vigilance.py). Rounds
                  go on without it, and it loses nothing.
     quarantined  it answers, but is left out of rounds because links between stagers are cut
-    dead         it was silent for `lost_after_s`. The ledger drops its samples as `lost`, and it can come
-                 back only under a new id.
+    dead         it was silent for `lost_after_s`, and no standby has heard it either. The ledger drops its
+                 samples as `lost`, and it can come back only under a new id.
 
 Joining and dying are entries in the commit log, and change the layout. The other two are recorded nowhere.
 
@@ -26,6 +26,7 @@ from statistics import mode
 
 from headrace.core.layout import Layout, Member, ModelSpec, arrange, lend_relays
 from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Status
+from headrace.core.messages.assignment import RecoveryOrders
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Joined, Lost, Phase
 from headrace.protocol.effects import Notice
@@ -42,6 +43,8 @@ READ_STATUSES_PER_S = 1600
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
 CUT_OFF_S = 2.0  # of a whole row's silence, in which the leader has called its members in vain
+DETOUR_S = 5.0  # for a row that is cut from the leader alone to notice that, and call by way of a standby
+RESTART_S = 5.0  # for a stager that has been expelled to start afresh and join
 REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
@@ -81,6 +84,13 @@ class JoinAsked:
 
 
 @dataclass(slots=True)
+class DonorsNamed:
+    """These orders are about to go out."""
+
+    orders: RecoveryOrders
+
+
+@dataclass(slots=True)
 class AdoptLayout:
     """Assignments go to this layout from now on. It has been published."""
 
@@ -99,7 +109,7 @@ class DismissAll:
     """A closed run is being opened again, and its stagers have all exited."""
 
 
-MembershipEvent = LeaderTicked | StatusesHeard | JoinAsked | AdoptLayout | SetModel | DismissAll
+MembershipEvent = LeaderTicked | StatusesHeard | JoinAsked | DonorsNamed | AdoptLayout | SetModel | DismissAll
 
 
 # Effects.
@@ -134,6 +144,8 @@ class Seen:
     status: Status | None = None
     slowest_s: float = 0.0  # of its recent answers; it fades
     node: str = ""  # the member's
+    offered_in: int = -1  # the last heartbeat in which it was named a donor
+    called_at: float = float("-inf")  # when it last asked a keeper for the leader, having lost that
 
     def __post_init__(self) -> None:
         self.node = self.member.node
@@ -141,6 +153,25 @@ class Seen:
     @property
     def may_have_trainers(self) -> bool:
         return self.status is None or bool(self.status.node.trainers or self.status.node.absent)
+
+    @property
+    def stuck_at(self) -> int | None:
+        """The latest version that its active trainers hold, or -1, if none can have moved since its status.
+
+        One that waits for a snapshot gets no further until the leader names a donor.
+        """
+        status = self.status
+        if status is None or status.node.active > status.catch_up.blank:
+            return None
+        is_served = status.heartbeat <= self.offered_in or status.catch_up.snapshot_source is not None
+        if is_served:  # I20: a node that has been named a donor since its last word may hold any version
+            return None
+        return status.node.holds
+
+    @property
+    def is_blank(self) -> bool:
+        """None of its trainers can hold a version."""
+        return self.status is not None and self.stuck_at == -1 and not self.status.node.absent
 
 
 class Membership:
@@ -280,6 +311,10 @@ class Membership:
                 return self._admit(event.needed, now) + self._on_tick(event, now)
             case JoinAsked(join, needed, relays):
                 return self._on_join(join, needed, now) + self._lend_relays(join.member, relays, now)
+            case DonorsNamed(orders):
+                for stager in (*orders.snapshot_donors, *(s for s, d in orders.update_donors.items() if d)):
+                    self.seen[stager].offered_in = self.heartbeat
+                return []
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
                 self._overdue_at = self._staffed = None
@@ -390,6 +425,8 @@ class Membership:
         if commit_log.log_state.closed:
             return []
         if stager in self._members:
+            if join.term and stager in self.seen:
+                self.seen[stager].called_at = now
             return [Invite(stager)]
         if not join.term and stager not in commit_log.log_state.accounts:
             # The close waits until every member has signed off or died.
@@ -408,7 +445,7 @@ class Membership:
     def _lend_relays(self, caller: Member, relays: Container[int], now: float) -> list[MembershipEffect]:
         """A row that is all silent, and yet calls by way of a standby, may be cut off from the leader alone.
 
-        It is given a relay that another row can spare, or it would be declared lost with its samples.
+        It is given a relay of another row, or it would be declared lost with its samples.
         """
         layout = self._commit_log.log_state.layout
         if self._commit_log.log_state.closed or (self.is_large and now < self._admit_at):
@@ -419,6 +456,9 @@ class Membership:
             return []
         if (groups := lend_relays(layout.groups, silent, relays)) == layout.groups:
             return []
+        for row in (row for row in layout.groups if all(member.id in silent for member in row)):
+            for member in row:  # the new way needs its time, though this one's call has yet to come
+                self.seen[member.id].called_at = now
         self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
         return [SetLayout(Layout(layout.epoch + 1, groups, layout.model)), FileSegment()]
 
@@ -477,9 +517,22 @@ class Membership:
             for s, seen in self.seen.items()
             if (seen.answered_at < horizon or s in replaced) and s in self._members
             if s not in needed  # I4: a stager whose partial sum may be about to count is not declared dead
+            if s in replaced or not self._may_be_cut_off(seen, now)  # I17: nor one that a standby may hear
         ]
         effects = [effect for stager in dead for effect in self._expel(stager)]
         return effects + self._rearrange() if dead else []
+
+    def _may_be_cut_off(self, seen: Seen, now: float) -> bool:
+        """Whether it is known to live, or its row has not had the time to call by way of a standby."""
+        config, log_state, silent_s = self._config, self._commit_log.log_state, now - seen.answered_at
+        if log_state.phase is Phase.CLOSING:  # it has no more use for its samples
+            return False
+        if now - seen.called_at < max(config.run.lost_after_s, CUT_OFF_S):
+            return silent_s < config.training.wait_for_node_s  # nobody may ever be able to call it
+        if silent_s >= DETOUR_S or len(config.run.keepers) == 1:
+            return False
+        row, silent = next(row for row in log_state.layout.groups if seen.member in row), self.silent(now)
+        return all(member.id in silent for member in row)
 
     def _is_unheard_since(self, stager: int, at: float) -> bool:
         seen = self.seen.get(stager)
@@ -488,7 +541,7 @@ class Membership:
     def _expel(self, stager: int) -> list[MembershipEffect]:
         member = self._members.pop(stager)
         effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {member.name} is lost")]
-        if stager in self.seen and self.seen[stager].may_have_trainers:
+        if (seen := self.seen.get(stager)) and seen.may_have_trainers and not seen.is_blank:
             effects.append(NoteLostNode(member.node))
         return [*effects, Append(Lost(stager))]
 

@@ -107,7 +107,8 @@ class UpdateLinks(Receiver):
                     joining = self._joiner.is_needed or any(
                         s.replica.skips_ahead for s in trainers.sessions.values()
                     )
-                    self._step(catch_up.UpdatesPassedOn(trainers.lacks(), joining, self._joiner.version))
+                    lacks, has_trainers = trainers.lacks(), bool(trainers.sessions)
+                    self._step(catch_up.UpdatesPassedOn(lacks, joining, self._joiner.version, has_trainers))
                 case catch_up.AskDonor(source, request, limit_s):
                     link = view.dial(source, "catch_up", self)
                     link.send(request)

@@ -162,6 +162,8 @@ class FollowerLinks(Receiver):
         recorded = self._donor.digest_on_record(weights.version)
         if recorded is None and weights.version >= self._view.version:
             return
+        if self._view.facts.vote.is_unchecked(weights.version):  # a second node has yet to check it (I3)
+            return
         feed.unconfirmed = None
         if recorded != state:  # C1: followers get no weights but those on record
             return

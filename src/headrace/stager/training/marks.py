@@ -3,13 +3,16 @@
 A trainer copies a batch before it takes it, and says nothing meanwhile. One that is killed then, as for lack
 of memory, would look like one that was suspended with the batch unread. A mark in the shared memory outlasts
 it, and wakes nobody. That memory is never used for anything else, so a late write can spoil no sample.
+
+The word after each mark goes the other way: it is that trainer's lease (protocol/replica/main_role.py).
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from headrace.core.host import Memory
 
-MOST_MARKS, MARK_BYTES = 512, 8
+MOST_MARKS, MARK_BYTES = 512, 16
 
 
 class CopyMarks:
@@ -21,11 +24,20 @@ class CopyMarks:
 
     def lend(self) -> int | None:
         """Its offset, or None if all are lent."""
-        return self._start + MARK_BYTES * self._free.pop() if self._free else None
+        if not self._free:
+            return None
+        offset = self._start + MARK_BYTES * self._free.pop()
+        self.lease(offset)[0] = 0.0
+        return offset
 
     def take_back(self, offset: int | None) -> int:
         """Returns the batch that it names, or 0."""
         if offset is None:
             return 0
         self._free.append(index := (offset - self._start) // MARK_BYTES)
-        return int(self._marks[index])
+        return int(self._marks[2 * index])
+
+    def lease(self, offset: int) -> NDArray[np.float64]:
+        """The word after the mark at this offset."""
+        word = (offset - self._start) // 8 + 1
+        return self._marks[word : word + 1].view(np.float64)

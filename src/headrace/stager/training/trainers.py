@@ -19,6 +19,8 @@ from headrace.core.messages import (
     EvalLoss,
     Gradient,
     KeptMean,
+    Leave,
+    MainLease,
     MeanWhole,
     Message,
     Snapshot,
@@ -33,6 +35,7 @@ from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica import waits
 from headrace.protocol.replica.first_weights import takes_over
+from headrace.protocol.replica.main_role import lease_until
 from headrace.protocol.replica.node import lacking_update, wanting_snapshot
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.round.partial_sums import Woken
@@ -112,6 +115,11 @@ class Trainers(Receiver):
         )
         return (*silent, *(Absent("", version, now - at) for version, at in self._unattached))
 
+    def is_staying(self, trainer: int) -> bool:
+        """Whether it is attached, busy or not, and has not asked to leave."""
+        sessions = (each for each in self.sessions.values() if each.trainer == trainer)
+        return any(each.replica.leaving < 0 and not each.dismissed for each in sessions)
+
     def candidates(self) -> list[TrainerSession]:
         return [session for session in self.sessions.values() if session.is_candidate(self._view.facts)]
 
@@ -172,6 +180,8 @@ class Trainers(Receiver):
         elif isinstance(message, KeptMean):
             if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):
                 self.kept_means[message.check] = message, payload
+        elif isinstance(message, Leave):
+            self._renew_lease(session)
         elif isinstance(message, Trace):
             message.role, message.name, message.stager = "trainer", session.name, self._view.me
             self._on_trace(message)
@@ -200,6 +210,9 @@ class Trainers(Receiver):
             session.last_gradient, dict(self._last_gradients).get(attach.trainer, attach.orphaned_gradient)
         )
         self.sessions[link], self._links[session] = session, link
+        self._renew_lease(session)
+        if session.supply.mark is not None:
+            link.send(MainLease(view.memory.locate(self._marks.lease(session.supply.mark))))
         if self._unattached:
             self._count_at = 0.0
         # I5: while a gradient is still here only this stager answers for it, as a new leader might count it.
@@ -229,7 +242,14 @@ class Trainers(Receiver):
 
     def judge_gradients(self) -> None:
         """The first thing to do with a new assignment, since a verdict must come before its update."""
+        for session in self.sessions.values():
+            self._renew_lease(session)
         self._step_submissions(FactsChanged())
+
+    def _renew_lease(self, session: TrainerSession) -> None:
+        if session.supply.mark is not None:
+            lease = self._marks.lease(session.supply.mark)
+            lease[0] = lease_until(session, float(lease[0]), self._view.facts, self._view.host.now())
 
     def on_assignment(self) -> None:
         view = self._view

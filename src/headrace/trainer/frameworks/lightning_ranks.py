@@ -107,8 +107,11 @@ class RankedStrategy(SingleDeviceStrategy):
                 self._resign_if_replaced(self.trainer.version)
 
     def _resign_if_replaced(self, version: int) -> None:
-        """No version may have told it yet, as after a pause or a long validation."""
-        if self._lists and self.is_global_zero and self._lists.is_superseded(version):
+        """No version may have told it yet, if its node was paused or cut off during a validation."""
+        if not self.is_global_zero:
+            return
+        is_cut_off = self.trainer is not None and not (self._is_setting_up or self.trainer.is_main)
+        if is_cut_off or (self._lists and self._lists.is_superseded(version)):
             self._set_main(False)
 
     def _share_lists(self, version: int) -> None:

@@ -5,6 +5,7 @@ written to, and a save that is under way. It knows no PyTorch and no socket, so 
 """
 
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar
@@ -19,6 +20,7 @@ from headrace.core.messages import (
     BatchRef,
     Dismiss,
     Load,
+    MainLease,
     Message,
     Save,
     Saved,
@@ -108,6 +110,8 @@ class ReplicaDriver(Generic[BatchT]):
         self._draft: Draft | None = None
         self._saving: Saving | None = None
         self._is_giving = False  # that save is for followers
+        self._lease: NDArray[Any] | None = None  # in the stager's memory, while it is attached
+        self._last_lease = math.inf  # what is left of that, while it is not
         self.why_put_back = ""  # the loop's error for that, which cannot be found a second time
 
     @property
@@ -133,6 +137,13 @@ class ReplicaDriver(Generic[BatchT]):
     @property
     def outcome(self) -> Outcome | None:
         return self.machine.outcome
+
+    @property
+    def lease_until(self) -> float:
+        """On the node's clock: see protocol/replica/main_role.py. Nobody takes over after the close."""
+        if self.machine.final is not None:
+            return math.inf
+        return self._last_lease if (lease := self._lease) is None else float(lease[0])
 
     def could_count(self, batch: BatchT) -> bool:
         return self.machine.could_count(self.number_of(batch))
@@ -165,6 +176,7 @@ class ReplicaDriver(Generic[BatchT]):
         It may come between any two effects, so all that is held is let go, whatever the machine believes.
         """
         self._send, self._memory, self._copies = lambda *_: None, NOTHING, {}
+        self._last_lease, self._lease = math.inf if self.lease_until == math.inf else 0.0, None
         if self._saving:
             self._saving.cancel()
             self._saving = None
@@ -173,6 +185,9 @@ class ReplicaDriver(Generic[BatchT]):
         self.means.keep()
 
     def on_message(self, message: Message, payload: Bytes) -> None:
+        if isinstance(message, MainLease):
+            self._lease = self._memory[message.offset : message.offset + 8].view("f8")
+            return
         if isinstance(message, Dismiss) and message.file:
             self.final_file = self._memory[message.file[0] : sum(message.file)]
         self.means.note(message, self._memory)

@@ -4,7 +4,9 @@ It has no thread, so messages are read only within the loop's calls, and by hook
 """
 
 import logging
+import math
 import os
+import select
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -60,6 +62,18 @@ class StagerLink:
     @property
     def is_up(self) -> bool:
         return self._connection is not None
+
+    def holds_lease(self) -> bool:
+        """Whether no other trainer can have become the main one. It reads no message.
+
+        A stager that has died may be replaced at once, so its lease ends with its link.
+        """
+        until, connection = self._driver.lease_until, self._connection
+        if until == math.inf or connection is None or until < time.monotonic():
+            return until == math.inf
+        hang_ups = select.poll()
+        hang_ups.register(connection.fileno(), select.POLLRDHUP)
+        return not hang_ups.poll(0)
 
     @contextmanager
     def working(self) -> Iterator[None]:

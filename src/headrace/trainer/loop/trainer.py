@@ -195,11 +195,12 @@ class Trainer:
 
     @property
     def is_main(self) -> bool:
-        """Whether this is the one trainer that should log the version that it holds."""
+        """Whether this is the one trainer that should log and save. False while its node is cut off."""
         return (
             self._team.is_captain
             and self._decision.main == self.id
             and not self._driver.machine.missed_the_end
+            and self._link.holds_lease()
         )
 
     @property

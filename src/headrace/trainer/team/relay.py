@@ -72,6 +72,9 @@ class Relay:
                     self._channel.tell(received[0])
         return slots
 
+    def fileno(self) -> int:
+        return self._fds[1]
+
     def close(self) -> None:
         while self._fds:
             os.close(self._fds.pop())
