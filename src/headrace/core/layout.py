@@ -149,11 +149,11 @@ def arrange(
 
 
 def lend_relays(
-    groups: tuple[tuple[Member, ...], ...], silent: Container[int], relays: Container[int]
+    groups: tuple[tuple[Member, ...], ...], silent: Container[int], relays: Container[int], may_join: bool
 ) -> tuple[tuple[Member, ...], ...]:
     """Each row that is all silent exchanges a member for a relay of a row that has another.
 
-    If there is none to spare, as among rows of one, it joins the shortest row that has a relay.
+    If there is none to spare, as among rows of one, it `may_join` the shortest row that has a relay.
     """
     rows = [list(row) for row in groups]
     spares = [
@@ -163,7 +163,7 @@ def lend_relays(
     for row, (lender, column) in zip(cut_off, spares, strict=False):
         row[-1], lender[column] = lender[column], row[-1]
     reached = [row for row in rows if any(member.id in relays for member in row)]
-    for row in cut_off[len(spares) :] if reached else ():
+    for row in cut_off[len(spares) :] if reached and may_join else ():
         min(reached, key=len).extend(row)
         row.clear()
     return tuple(tuple(row) for row in rows if row)

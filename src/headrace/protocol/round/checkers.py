@@ -97,8 +97,9 @@ class Checkers:
         checker = self._by_node[node := min(nodes)]
         left_s = checker.moved_at + getattr(self._settings, setting := _limit(checker)) - self._now
         version = max(self._disputes.beyond_dispute, checker.reached) + 1
+        name = next((each.member.name for each in self._membership.seen.values() if each.node == node), node)
         return (
-            f"a trainer on {node} to check version {version}, which only one node has computed: wait for up "
+            f"a trainer on {name} to check version {version}, which only one node has computed: wait for up "
             f"to {left_s:,.0f} s more (training.{setting}), or end that trainer"
         )
 

@@ -454,7 +454,9 @@ class Membership:
         own = next((row for row in layout.groups if caller in row), None) if caller.id in silent else None
         if not own or any(member.id not in silent for member in own):
             return []
-        if (groups := lend_relays(layout.groups, silent, relays)) == layout.groups:
+        # A leader that is cut from most is better replaced, so a standby has its turn first.
+        may_join = 2 * len(silent) <= len(self.seen) or caller.id in self.silent(now, DETOUR_S)
+        if (groups := lend_relays(layout.groups, silent, relays, may_join)) == layout.groups:
             return []
         for row in (row for row in layout.groups if all(member.id in silent for member in row)):
             for member in row:  # the new way needs its time, though this one's call has yet to come
