@@ -15,6 +15,18 @@ class Reversal(NamedTuple):
 
 REVERSALS = [
     Reversal(
+        "I17",
+        "a cut-off row that finds no relay to borrow joins another",
+        fixed="if reached and may_join else ()",
+        before="if False else ()",
+    ),
+    Reversal(
+        "I18",
+        "a silent node's last word that its trainers need a snapshot stands",
+        fixed="return seen.stuck_at is not None and not absent",
+        before="return not seen.may_have_trainers",
+    ),
+    Reversal(
         "I19",
         "a put that finds no record is `ring_full` on its receipt, as in the ledger, even after a stop",
         fixed="put.count, Reason.RING_FULL)",

@@ -21,3 +21,5 @@ Going by the path alone dropped every save of a slower node to its own disk, as 
 **What is left.** A pause between that last look and the rename, or during a write to a remote store or through another `CheckpointIO`. A file that the script writes by itself, as by `torch.save`, has no such guard.
 
 **Test.** Both `test_a_main_trainer_that_was_replaced_unawares...`, and `test_accelerate_writes_over_no_later_version_than_its_own`, in `tests/system/test_frameworks_as_alone.py`.
+
+**Ended** by a lease: see [the entry](../unchecked-steps.md).

@@ -28,3 +28,5 @@ Any answering member will not do as the loan: it may be its own row's only way, 
 **What is left.** Rows of one have nothing to lend, and a `lost_after_s` under about 3 s ends before the call has been passed on.
 
 **Test.** `test_whole_rows_that_are_too_few_to_replace_it_are_reached_through_others`.
+
+**Ended** by rows that join others: see [the entry](../unchecked-steps.md).

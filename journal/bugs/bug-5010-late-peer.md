@@ -32,3 +32,5 @@ The first rule wanted all of a node's replicas swamped, and two slow ones then t
 
 The pause stays, and so does a peer that is slow at applying updates, or a gradient that takes over twice the usual. To confirm a digest only by a node that computed it is what `disputes.py` does already.
 The trouble is what to do with a step that nobody can confirm any longer: to commit it, to undo all since, or never to have gone on. Only updates that are kept on a disk would avoid all three, and then only for a peer that lives.
+
+**Ended** by waiting for the second node: see [the entry](../unchecked-steps.md).

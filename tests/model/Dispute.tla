@@ -2,16 +2,17 @@
 (* A digest that is on record on one node's word, and a peer that comes late: protocol/round/disputes.py.
 
    The node that is ahead makes versions alone. One of the two gets one version wrong: the one ahead twice
-   alike, or the peer just once. A commit's wait is taken to be long enough for a peer that is on its way.
+   alike, or the peer just once. The peer stays a member, and no wait for it runs out (protocol/round/checkers.py).
    A behaviour ends at its restore.
 
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
 EXTENDS Integers
 
-CONSTANTS MaxVersion, Bug
+CONSTANTS MaxVersion, Room, Bug  \* the log has room for so many updates
 
 VARIABLES version,  \* the latest that is decided, and on record
           commit,
+          copied,   \* the latest version that a joiner was given
           checked,  \* the latest at which the peer had the digest on record
           peer,     \* "following"; "dissenting" from the next version; "disputing" it; or "gone"
           raised,   \* in the leader's memory: the version that is disputed, or 0
@@ -21,10 +22,24 @@ VARIABLES version,  \* the latest that is decided, and on record
 Guard(name, condition) == Bug = name \/ condition
 
 Init ==
-    /\ version = 0 /\ commit = 0 /\ checked = 0 /\ peer = "following" /\ raised = 0 /\ restored = FALSE
+    /\ version = 0 /\ commit = 0 /\ copied = 0 /\ checked = 0 /\ peer = "following" /\ raised = 0 /\ restored = FALSE
     /\ faulty \in {"ahead", "peer"} /\ wrong \in 1..MaxVersion
 
-Decide == version < MaxVersion /\ version' = version + 1 /\ UNCHANGED <<commit, raised, restored>>
+Decide ==
+    /\ version < MaxVersion
+    /\ Guard("outruns_the_log", version + 1 - checked <= Room \/ peer = "gone")
+    /\ version' = version + 1 /\ UNCHANGED <<commit, raised, restored>>
+
+(* The peer loads a snapshot, and so checks nothing: because an update has left the log, or to be quicker. *)
+Load ==
+    /\ peer = "following" /\ checked < version
+    /\ Guard("skips_an_unchecked_step", version - checked > Room)
+    /\ peer' = "gone" /\ UNCHANGED checked
+
+Donate ==
+    \E v \in (copied + 1)..version :
+        /\ Guard("donates_before_the_peer", v <= checked \/ peer = "gone") /\ (raised = 0 \/ v < raised)
+        /\ copied' = v /\ UNCHANGED <<version, commit, checked, peer, raised, restored>>
 
 Apply ==
     /\ peer = "following" /\ checked < version
@@ -56,13 +71,16 @@ Restore ==
 
 Next ==
     /\ ~restored /\ UNCHANGED <<faulty, wrong>>
-    /\ \/ (Apply \/ Repeat \/ Join \/ Die) /\ UNCHANGED <<version, commit, raised, restored>>
-       \/ (Decide \/ Hear \/ TakeOver \/ Commit \/ Restore) /\ UNCHANGED <<checked, peer>>
+    /\ \/ (Apply \/ Load \/ Repeat \/ Join \/ Die) /\ UNCHANGED <<version, commit, copied, raised, restored>>
+       \/ Donate
+       \/ (Decide \/ Hear \/ TakeOver \/ Commit \/ Restore) /\ UNCHANGED <<copied, checked, peer>>
 
 -----------------------------------------------------------------------------
 (* The invariants, numbered as in docs/protocol.md. *)
 
 I3_NoCommitBuildsOnAWrongStep == faulty = "ahead" => commit < wrong
+
+I3_NoWrongStepIsCopied == faulty = "ahead" => copied < wrong
 
 I20_OneAccidentUndoesNothing == restored => faulty = "ahead"
 =============================================================================

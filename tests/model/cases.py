@@ -72,8 +72,12 @@ def a_split() -> Case:
 
 
 def a_dispute() -> Case:
-    invariants = ["I3_NoCommitBuildsOnAWrongStep", "I20_OneAccidentUndoesNothing"]
-    return Case("Dispute", {"MaxVersion": 3, "Bug": "none"}, invariants)
+    invariants = ["I3_NoCommitBuildsOnAWrongStep", "I3_NoWrongStepIsCopied", "I20_OneAccidentUndoesNothing"]
+    return Case("Dispute", {"MaxVersion": 4, "Room": 2, "Bug": "none"}, invariants)
+
+
+def a_silence() -> Case:
+    return Case("Silence", {"MaxHeartbeat": 3, "Bug": "none"}, ["I20_ASilentNodeLosesNothing"])
 
 
 def some_strikes(stagers: int, most: int) -> Case:
@@ -94,6 +98,7 @@ SMALL = {
     "damage": DAMAGE,
     "split": a_split(),
     "dispute": a_dispute(),
+    "silence": a_silence(),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -191,6 +196,11 @@ BUGS = {
     "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "commits_before_the_peer": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
     "commits_what_is_disputed": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "outruns_the_log": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "skips_an_unchecked_step": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "donates_before_the_peer": (a_dispute(), "I3_NoWrongStepIsCopied"),
+    "forgets_the_donor": (a_silence(), "I20_ASilentNodeLosesNothing"),
+    "overlooks_a_fetch": (a_silence(), "I20_ASilentNodeLosesNothing"),
     "a_joiner_seconds": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
     "disputes_on_one_computation": (a_dispute(), "I20_OneAccidentUndoesNothing"),
     "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

@@ -6,7 +6,8 @@ from tests.model.cases import BUGS, SMALL, planted
 from tests.model.tlc import HERE, violated
 
 each_module = pytest.mark.parametrize(
-    "module", ["Round", "Strikes", "Recovery", "Salvage", "Agreement", "Split", "Dispute", "Retrain"]
+    "module",
+    ["Round", "Strikes", "Recovery", "Salvage", "Silence", "Agreement", "Split", "Dispute", "Retrain"],
 )
 
 

@@ -1,7 +1,7 @@
 """A machine gives the same wrong bits twice while its peers are away, and they come too late to vote (I3).
 
 The wrong digest does go on record here, as no round waits for them. So in place of the simulator's check of
-each swap, these stories require that no commit builds on it.
+each swap, these stories require that no commit builds on it. Every wait for such a peer ends (I18).
 """
 
 import pytest

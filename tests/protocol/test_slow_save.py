@@ -57,7 +57,7 @@ def test_a_trainer_that_freezes_in_its_save_holds_up_no_commit_that_another_can_
             frozen.append(run.hold(Message, sender=loop._process.name))
         handle(loop, message, payload)
 
-    with story(homes=(0, 1), checkpoint_every_s=3.0, lost_after_s=1.0) as run:
+    with story(checkpoint_every_s=3.0, lost_after_s=1.0) as run:
         monkeypatch.setattr(TrainingLoop, "_handle", freeze_once)
         monkeypatch.setattr(commits, "transfer_time_s", lambda nbytes: 600.0 * bool(nbytes))  # a large model
         run.until("a save is asked for", lambda: frozen, 10.0)

@@ -1,5 +1,6 @@
 """Holds each swap against the replicas that are alive at that moment, which no process of the run can see."""
 
+import math
 from collections.abc import Iterator
 
 from headrace.core.stored.records import CommitPointer
@@ -14,11 +15,21 @@ def check_swap(truth: Truth, old: CommitPointer, alive: dict[str, TrainingLoop],
     if old.decision is None or new.decision is None:
         return
     version, is_decided = old.decision.version, new.decision != old.decision
+    if is_decided and new.decision.main not in (0, old.decision.main):
+        _check_main(old.decision.main, alive)
     if is_decided and new.decision.restores is not None:
         if now < truth.undo_from:
             _check_restore(truth, version, new.decision.restores, alive)
     elif not old.state and (new.decision.base_state if is_decided else new.state) in truth.wrong:
         raise Broken("P3", f"a wrong step became version {version}")
+
+
+def _check_main(main: int, alive: dict[str, TrainingLoop]) -> None:
+    """One that has left keeps its lease for good. Any other's has ended before the role moves."""
+    for name, loop in alive.items():
+        is_linked = loop.id == main and loop._link is not None and loop._link.peer.process.alive
+        if is_linked and loop._process.now() < loop.driver.lease_until < math.inf:
+            raise Broken("G13", f"{name} was replaced as the main trainer while it held its lease")
 
 
 def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str, TrainingLoop]) -> None:

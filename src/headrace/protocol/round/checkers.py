@@ -109,6 +109,7 @@ class Checkers:
         """The checkers, but those `apart`, that have yet to check this version; none if two nodes have."""
         if version <= self._disputes.beyond_dispute:
             return
+        ahead = self._ahead if self._ahead and self._ahead.stager in self._membership.members else None
         for node, checker in self._by_node.items():
             if checker.reached >= version or node in apart:
                 continue
@@ -117,15 +118,15 @@ class Checkers:
             waited_s = self._now - checker.moved_at
             if waited_s > getattr(self._settings, _limit(checker)):  # I18: nor for good for one that is stuck
                 continue
-            if checker.status is None or self._can_go_on(checker.status):
+            if checker.status is None or self._can_go_on(checker.status, ahead):
                 yield node, checker
 
-    def _can_go_on(self, status: Status) -> bool:
+    def _can_go_on(self, status: Status, ahead: Status | None) -> bool:
         """Whether the node that is ahead still has the updates that this one lacks."""
-        supplied, ahead = status.node.supplied, self._ahead
+        supplied = status.node.supplied
         if supplied < self._commit_log.log_state.restore[0]:
             return False
-        if ahead is None or ahead.stager not in self._membership.members:
+        if ahead is None:
             return supplied >= self._commit_log.version
         first, last = ahead.catch_up.log
         if first > last:  # its newest may be on its way, unless the checker has asked for that in vain

@@ -1,0 +1,48 @@
+# A step waits for a second node, and members and roles stay while they live
+
+Four bugs had one shape: a timer stood in for something that the leader could know. This entry ends 5010, 7036, 2030 and 1019.
+
+## 5010: a wrong step was committed while the only other node was away
+
+**The problem.** A machine that gives the same wrong bits twice is found only by another node. [Three attempts](bugs/bug-5010-late-peer.md) had each closed one way round that: a commit waited 5 s, and rounds waited for a slow gradient.
+With a log of eight updates, a pause of 1 s still had the sound node load the wrong weights as a snapshot.
+
+**The choice.** A step that nobody else has computed can be committed, undone, or not built on for long. The first is a wrong answer, and the second throws samples away at every pause. So the run waits (`protocol/round/checkers.py`).
+One number, the first unchecked version, goes out in each assignment. Logs keep its update, donors and followers hold later states back, and a trainer does not skip it. `PEERS_CHECK_S` and `is_swamped` are gone.
+
+| Question | Options | Chosen |
+|---|---|---|
+| How far may one node run ahead? | The log, which is 2 updates for a large model; or a trainer's backlog, usually 16 | The larger. The trainer that is ahead has no backlog, so that memory is budgeted already. With 2, a far slower peer would have cost eight times what it did. |
+| Where is a donation held back? | The leader names no donor; the joiner does not load; the donor does not answer | The donor. The newest version is nearly always unchecked for a moment, so the leader would seldom name one, and a request can be answered with a later version anyway. |
+| Who can still check? | The stager's word that it needs a snapshot; or the leader's view of the log ahead | The leader's. A stager is told that nobody has an update whenever the holder is silent for a moment. |
+| Which steps are awaited? | Every lone step since the commit; or those after the last that two nodes computed | The second. Nobody is given an unchecked state, so an earlier lone step was one that nobody could check. A new leader also sees false gaps, for which a large run would have waited. |
+
+All but the chosen options were ruled out by reading, and not built.
+
+**What was nearly missed.** Stagers take turns at keeping older updates, so a log could drop the very update that the paused node was to keep. And a trainer that applies updates slowly chose a snapshot by itself, which no gate at the leader would have seen.
+
+**Cost.** Of two nodes, one that pauses or validates stops the other after 16 to 256 versions: until it is declared lost, or for up to `wait_for_trainer_s` if its stager answers. In the stories a pause of 12 s made under 16 versions, and the wrong step was undone.
+With three nodes and one paused, 64 versions of 0.1 s took under 8 s, with a log of 2.
+
+**What is left.** Once the peer is lost, dead or given up, the run has one node, and a fault that repeats itself cannot be found there.
+
+## 7036: a flapping node blocked a restore
+
+Each silence counted as that of a node that may hold any version. Now a node's last word stands if all its trainers wait for a snapshot, and the leader has named it no donor since the heartbeat that it last answered.
+`Silence.tla` shows that both halves are needed. The plan covered only blank trainers. Two more cases had the same cause: a flapping node that holds an older, unsaved version, and one that has the run's only trainers, whose silence made the restore look unwanted.
+
+## 2030: a row that was cut from the leader alone was declared lost
+
+The plan was to refuse `group_size = 1`. But rows may differ in length already, so a row that finds no relay to borrow now joins another row, and nothing is refused.
+A row that is all silent gets 5 s to call by way of a standby, however short `lost_after_s` is, and one that calls is kept. That ends at `wait_for_node_s` or the close: nobody may ever be able to call it, and the close waits for every member.
+
+**A wrong guess.** At first any cut-off row joined another at once. That forestalled the takeover when two of three nodes were cut off, and left a leader that could call only one. A majority now waits the 5 s first.
+
+## 1019: the main trainer was replaced while it lived
+
+The role moved when the trainer had been silent for `lost_after_s`, which a validation is. It also moved when its stager was sidelined, or a new leader had yet to hear that stager. Now only death, leaving or a lost node moves it.
+
+A validating script reads no message, so no message can tell it that its node is cut off. Its stager keeps a lease in the shared memory (`protocol/replica/main_role.py`).
+To renew that at each assignment would be wrong twice: assignments may still arrive when statuses do not, and a stager that wakes reads old ones. So the leader echoes the time of the last status that it heard, which costs nine bytes a member.
+
+**What is left.** A whole node can freeze between `is_main` and the script's write. Nothing can fence that, so the guide puts the version in the file's name. A main trainer that hangs for good keeps the role, and nobody logs until it is ended.
