@@ -37,8 +37,8 @@ OLD = "trainer-0", "trainer-1"
 
 
 @contextmanager
-def trained(**options):
-    with story(homes=(0, 1), same_start=False, checkpoint_every_s=0.5, **options) as run:
+def trained(homes=(0, 1), **options):
+    with story(homes=homes, same_start=False, checkpoint_every_s=0.5, **options) as run:
         run.until("there are several checkpoints", lambda: run.pointer.history[-1].number > 3)
         run.train(2)
         yield run
@@ -204,7 +204,7 @@ def test_a_version_that_is_not_kept_is_not_taken_for_another():
 
 
 def test_a_node_that_sleeps_through_two_retrains_replays_nothing_that_they_undid():
-    with trained(lost_after_s=60.0) as run:
+    with trained(homes=(0, 1, 2), lost_after_s=60.0) as run:  # of two nodes, the commits would wait for it
         run.pause("stager-1")
         for source in run.pointer.history[1].version, "latest":
             new = begin(run, source)

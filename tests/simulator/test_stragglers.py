@@ -145,8 +145,8 @@ def test_a_new_leader_does_not_make_a_version_of_the_first_few_that_answer():
     assert counted > 0.7 * 4 * 8
 
 
-def test_a_second_pause_in_a_row_of_one_of_two_holds_up_the_other_no_longer():
-    with story(homes=(0, 1), compute_s=0.05, update_log_mb=1e-6, lost_after_s=30.0) as run:
+def test_a_second_pause_in_a_row_of_one_of_three_holds_up_the_others_no_longer():
+    with story(compute_s=0.05, update_log_mb=1e-6, lost_after_s=30.0) as run:
         run.train(10)
         for _ in range(2):
             run.next(Begin, lambda begin: begin.base >= 0, sender="trainer-1")

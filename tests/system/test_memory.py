@@ -55,9 +55,9 @@ def level_before_a_pause(run, node):
     return before
 
 
-def see_both_train(run, versions):
+def see_all_train(run, versions):
     start = until(run.status).get("version", 0)
-    until(lambda: (now := run.status()).get("trainers") == 2 and now["version"] > start + versions)
+    until(lambda: (now := run.status()).get("trainers") == 3 and now["version"] > start + versions)
 
 
 def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
@@ -65,19 +65,19 @@ def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
         tmp_path,
         simulation=[sys.executable, "-c", SIMULATION],
         training=[sys.executable, "-c", TRAINING],
-        stagers=2,
-        trainers=2,
+        stagers=3,  # of two nodes, one would wait for the other's check
+        trainers=3,
         env=ENV,
         settings={
             "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
             "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": 2},
         },
     ) as run:
-        see_both_train(run, 50)
+        see_all_train(run, 50)
         level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
         pinned = shared_bytes(run.pid("stager-0"))
-        see_both_train(run, 30)
+        see_all_train(run, 30)
         usual = min(level_before_a_pause(run, 1), RISEN - 12 * MIB)
         until(lambda: shared_bytes(run.pid("stager-1")) < usual + 4 * MIB, "for memory to go back")
-        see_both_train(run, 10)
+        see_all_train(run, 10)
         assert shared_bytes(run.pid("stager-0")) >= pinned

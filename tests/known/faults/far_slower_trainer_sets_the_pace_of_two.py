@@ -6,7 +6,7 @@ What happens, in the simulator: one trainer's gradients come to take a hundred t
 is short. In the control there is a third node.
 
 Cause: it is the only one that can check the other's steps, so rounds wait before it would lose an update
-(protocol/round/waiting.py). Without that wait, bug 5010 needs no pause.
+(protocol/round/checkers.py). Without that wait, a wrong step could be committed.
 """
 
 from _rig import CONTROL, main

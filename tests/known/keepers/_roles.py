@@ -5,7 +5,6 @@ A trainer writes what it does to NOTES/NAME.PID.jsonl. It takes orders through f
     NAME.freeze   stop itself (SIGSTOP) half a second into its next `step`
     NAME.leave    close and exit
     NAME.slow     compute for 3 s, and not for a few milliseconds; `slow` says so to all
-    NAME.wrong    step wrongly at the version that the file names, each time in the same way
 """
 
 import json
@@ -58,11 +57,6 @@ def train():
             largest=weights.abs().max().item(),
         )
 
-    def faulty_machine(optimizer):
-        order = NOTES / f"{name}.wrong"
-        if order.exists() and int(order.read_text()) == trainer.version + 1:
-            model.bias.data += float(os.environ.get("ERROR", 1000))
-
     def shake_weights(optimizer):
         """A mistake that shows only now and then: the numbers are not from PyTorch's generator."""
         if (trainer.version + 1) % int(os.environ["SHAKE_EVERY"]) == 0:
@@ -77,8 +71,7 @@ def train():
     torch.manual_seed(0)
     model = torch.nn.Linear(8, int(os.environ.get("WIDTH", 1)))
     optimizer = torch.optim.Adam(model.parameters(), 1e-3)
-    hooks = {"after_step": faulty_machine} if os.environ.get("MAY_BE_FAULTY") else {}
-    hooks = {"after_step": shake_weights} if os.environ.get("SHAKE_EVERY") else hooks
+    hooks = {"after_step": shake_weights} if os.environ.get("SHAKE_EVERY") else {}
     trainer = headrace.Trainer(model, optimizer, on_version=moved, **hooks)
     signal.signal(signal.SIGTERM, on_sigterm)
     try:
