@@ -8,6 +8,7 @@ import pytest
 
 from headrace.core.messages import GoBack, Load, Update
 from headrace.core.settings.memory_budget import JOINING_UPDATES
+from headrace.core.stored.checkpoints import BEFORE_A_COMMIT
 from headrace.core.stored.records import Phase
 from tests.protocol.script import Run, story
 from tests.simulator.model import NOT_REPRODUCIBLE
@@ -151,7 +152,8 @@ def test_the_last_commit_waits_for_the_peer_too():
     with story(homes=(0, 1)) as run:
         wrong = step_wrongly_without(run, "trainer-1")
         run.stop(drain=False)
-        run.wait(2)
+        run.wait(10)
+        assert BEFORE_A_COMMIT in run.waiting_for
         run.resume("trainer-1")
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
         assert run.committed == wrong - 1

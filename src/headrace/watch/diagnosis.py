@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 from headrace.client.exits import Exits
 from headrace.core.settings.run import Run
-from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
+from headrace.core.stored.checkpoints import BEFORE_A_COMMIT, ROOM_FOR_A_COMMIT
 from headrace.core.stored.eras import describe_forgotten
 from headrace.core.stored.records import Reason
 from headrace.protocol.run.drain import LAST_SAMPLES
@@ -200,7 +200,7 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
         code, what = (
             ("disks", "Not saving")
             if evidence == ROOM_FOR_A_COMMIT
-            else ("awaiting_replicas", "Not training")
+            else ("awaiting_replicas", "Not saving" if evidence.endswith(BEFORE_A_COMMIT) else "Not training")
         )
         yield Finding(code, what, f"waiting for {evidence}", advice)
     if not run.trainers and not run.status.get("trainers"):

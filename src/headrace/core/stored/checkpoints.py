@@ -10,6 +10,7 @@ from headrace.core.monitoring.measures import has_blown_up
 from headrace.core.stored.records import CommitPointer, KeptCheckpoint
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
+BEFORE_A_COMMIT = " before it is committed"  # ends what `status` waits for, if training goes on meanwhile
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 
 

@@ -12,6 +12,7 @@ import logging
 from random import Random
 
 from headrace.core.settings.config import Config
+from headrace.core.stored.checkpoints import BEFORE_A_COMMIT
 from headrace.core.stored.records import Phase
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
@@ -105,9 +106,10 @@ class CheckpointSchedule:
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         checkers = self._rounds.checkers
         is_unconfirmed = self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S
-        unchecked_by = self.commits.awaited_checkers(now.awake - WORTH_TELLING_S)
-        if unchecked_by := unchecked_by or (checkers.holding_up_rounds() if is_unconfirmed else []):
-            self.waiting_for = checkers.describe(unchecked_by)
+        if is_unconfirmed and (behind := checkers.holding_up_rounds()):
+            self.waiting_for = checkers.describe(behind)
+        elif behind := self.commits.awaited_checkers(now.awake - WORTH_TELLING_S):
+            self.waiting_for = checkers.describe(behind, BEFORE_A_COMMIT)
         elif is_unconfirmed and not self._rounds.vote.is_stuck:
             self.waiting_for = self.absences.describe_vote()
         elif self.commits.is_cut_from_donors:

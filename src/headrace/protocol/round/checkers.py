@@ -92,15 +92,15 @@ class Checkers:
         """A commit is for good, so it also waits for a node whose stager may only be restarting."""
         return [node for node, _ in self._behind(version, donors, RESTART_S)]
 
-    def describe(self, nodes: list[str]) -> str:
+    def describe(self, nodes: list[str], before: str = "") -> str:
         """For `status`, of one of the nodes that hold something up."""
         checker = self._by_node[node := min(nodes)]
         left_s = checker.moved_at + getattr(self._settings, setting := _limit(checker)) - self._now
         version = max(self._disputes.beyond_dispute, checker.reached) + 1
         name = next((each.member.name for each in self._membership.seen.values() if each.node == node), node)
         return (
-            f"a trainer on {name} to check version {version}, which only one node has computed: wait for up "
-            f"to {left_s:,.0f} s more (training.{setting}), or end that trainer"
+            f"a trainer on {name} to check version {version} as the second node{before}: wait for up to "
+            f"{left_s:,.0f} s more (training.{setting}), or end that trainer"
         )
 
     def _behind(
