@@ -76,7 +76,7 @@ def test_a_long_pause_costs_time_and_no_check_though_the_log_is_short(
         assert run.version < wrong + JOINING_UPDATES and run.committed < wrong
         assert "a trainer on node-1 to check version" in run.waiting_for
         run.resume(*paused)
-        run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 15)  # a restore waits 9 s
         run.train(5)
 
 

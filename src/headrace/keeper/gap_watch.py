@@ -8,7 +8,7 @@ from headrace.core.host import Host
 from headrace.core.stored.records import Phase
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.round.coordinator import Coordinator, CoordinatorPhase
-from headrace.protocol.round.gaps import RECOVERY, SWAP, GapCause, LongGaps, find_cause
+from headrace.protocol.round.gaps import CHECK, RECOVERY, SWAP, GapCause, LongGaps, find_cause
 from headrace.protocol.run.membership import Membership
 
 log = logging.getLogger(__name__)
@@ -64,5 +64,7 @@ class GapWatch:
             return RECOVERY
         if rounds.deciding or self._commit_log.congested:
             return SWAP
+        if rounds.checkers.holding_up_rounds():
+            return CHECK
         silent = self._membership.silent(self._clock())
         return find_cause(rounds.round, bool(rounds.vote.state), rounds.statuses(), silent)

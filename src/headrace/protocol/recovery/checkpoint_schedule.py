@@ -106,7 +106,7 @@ class CheckpointSchedule:
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         checkers = self._rounds.checkers
         is_unconfirmed = self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S
-        if is_unconfirmed and (behind := checkers.holding_up_rounds()):
+        if is_unconfirmed and not self._rounds.is_stuck and (behind := checkers.holding_up_rounds()):
             self.waiting_for = checkers.describe(behind)
         elif behind := self.commits.awaited_checkers(now.awake - WORTH_TELLING_S):
             self.waiting_for = checkers.describe(behind, BEFORE_A_COMMIT)

@@ -30,6 +30,7 @@ SILENCE = "silent stagers"
 TAKEOVER = GapCause("a new leader to take charge")
 LEADER = GapCause("the leader, which was paused or busy")
 SWAP = GapCause("etcd and the keepers' disks")
+CHECK = GapCause("a second node to check a step")
 RECOVERY = GapCause("a restore, a retrain or the last commit")
 
 
