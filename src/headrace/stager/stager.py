@@ -328,7 +328,6 @@ class Stager(Receiver):
                 checked=foremost.checked if foremost else 0,
                 computed_from=foremost.computed_from if foremost else 0,
                 disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
-                left_with=trainers.left_with,
                 supplied=max(
                     (each.supplied(self._log.newest_run, view.facts) for each in attached), default=-1
                 ),
