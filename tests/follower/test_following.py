@@ -62,9 +62,9 @@ class Crowd:
         beyond = max(each.version for each in self.notes.read("version")) if beyond is None else beyond
         until(lambda: self.poll() or all(each.version > beyond for each in followers or self.kinds))
 
-    def see_both_trainers(self):
+    def see_all_trainers(self):
         latest = max(each.version for each in self.notes.read("version")) + 2
-        until(lambda: len({each.name for each in self.notes.read("version") if each.version > latest}) == 2)
+        until(lambda: len({each.name for each in self.notes.read("version") if each.version > latest}) == 3)
 
     def finish(self):
         headrace.stop(self.run.directory)
@@ -93,7 +93,7 @@ def following(folder, width, trainers, **settings):
 
 
 def test_each_gets_exactly_its_versions_weights_whoever_is_paused_or_killed(tmp_path):
-    with following(tmp_path, 1500, trainers=2, checkpoint_every_s=3600) as crowd:
+    with following(tmp_path, 1500, trainers=3, checkpoint_every_s=3600) as crowd:
         run, first = crowd.run, crowd.add()
         crowd.moves_on(beyond=1)  # so it is the parent of the rest
         others = [crowd.add() for _ in range(5)] + [crowd.add(ema=True)]
@@ -105,15 +105,15 @@ def test_each_gets_exactly_its_versions_weights_whoever_is_paused_or_killed(tmp_
             follower._process.kill()
         crowd.moves_on()
         for name in "trainer-0", "trainer-1", "stager-0", "stager-1":
-            crowd.see_both_trainers()  # or the run would wait for the one that is paused
+            crowd.see_all_trainers()  # or the run would wait for the one that is paused
             os.kill(paused := run.pid(name), signal.SIGSTOP)
             crowd.moves_on()
             os.kill(paused, signal.SIGCONT)
-        crowd.see_both_trainers()
+        crowd.see_all_trainers()
         os.kill(run.pid("stager-0"), signal.SIGKILL)
         crowd.moves_on()
         latest = first.version
-        for name in "trainer-0", "trainer-1":
+        for name in "trainer-0", "trainer-1", "trainer-2":
             os.kill(run.pid(name), signal.SIGKILL)
         restores = until(
             lambda: [v for v in headrace.Ledger.open(run.directory).versions()[latest:] if v.loss is None]

@@ -16,7 +16,7 @@ def cell(name, state):
 
 def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_its_server(tmp_path, page):
     with (
-        launch(tmp_path, SETTINGS, trainers=3, ranks=2, compute_s=0.03) as run,
+        launch(tmp_path, SETTINGS, trainers=4, ranks=2, compute_s=0.03) as run,
         dashboard(run.directory) as (server, url),
     ):
         page.goto(url)
@@ -54,7 +54,7 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
         run.release("stager-2")
         page.wait_for_selector(cell("trainer-1", "training"))
         page.wait_for_selector(cell("trainer-2", "training"))
-        assert page.locator("#trainers .grid .cell").count() == 3
+        assert page.locator("#trainers .grid .cell").count() == 4
 
         os.kill(run.pid("keeper-0"), signal.SIGSTOP)
         page.wait_for_selector("body.stale:not(.cut-off) #verdict.critical >> text=Out of touch")
@@ -73,7 +73,7 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
 
         # The periods outlast the run, and show the faults. They end at the last measurement.
         periods = headrace.overview(run.directory)["periods"]
-        assert {1, 3} <= {period["trainers"] for period in periods}
+        assert {2, 4} <= {period["trainers"] for period in periods}
         used = sum(period["used_s"] * (period["end"] - period["start"]) for period in periods)
         assert 0.8 * totals["used"] < used < 1.2 * totals["used"]
 
