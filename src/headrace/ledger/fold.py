@@ -23,7 +23,7 @@ from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import PutId
 from headrace.core.stored import records
-from headrace.core.stored.migrations import FORMAT, NAMES_SAVES
+from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.ledger.decoding import ClaimsBuilder, Decoded, Packed
 
@@ -34,11 +34,12 @@ PACKED_CLAIM_BYTES = 8  # a little less than a claim takes in an event batch
 
 
 class CountedPuts(NamedTuple):
-    """A run of puts that a full ring could only count: see `records.Unrecorded`."""
+    """A run of puts of which only a count is known: see `records.Unrecorded`."""
 
     first_step: int
     last_step: int
     samples: int
+    reason: str = records.Reason.RING_FULL.value
 
 
 class Incarnation(Struct, array_like=True, gc=False):
@@ -54,6 +55,11 @@ class Incarnation(Struct, array_like=True, gc=False):
     @property
     def ending(self) -> str | None:
         return self.closed or self.noted
+
+    def forget_unread(self) -> None:
+        """A feeder has read all of its ring after all, so the rank's note (ring/unread.py) is out of date."""
+        unread = records.Reason.NO_FEEDER
+        self.unrecorded = {serial: puts for serial, puts in self.unrecorded.items() if puts.reason != unread}
 
 
 class BatchNumbers(Struct, array_like=True, gc=False):
@@ -114,8 +120,6 @@ class Summary(Struct):
     unread_at: dict[int, int] = field(default_factory=dict)
     found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
     met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
-    closed_at: list[int] = field(default_factory=list)  # the latest version at each close
-    exact_uses_from: int | None = None  # the first version that no save of format 6 can have a use of
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -134,6 +138,15 @@ class Summary(Struct):
 
     def describe(self, process: int) -> str:
         return f"{self.names.get(process, 'unknown')} ({process})"
+
+    def add_count(self, row: records.Unrecorded) -> None:
+        life = self.incarnations.setdefault((row.rank, row.incarnation), Incarnation(began_by=self.segment))
+        if row.serial not in life.unrecorded or row.samples > life.unrecorded[row.serial].samples:
+            life.unrecorded[row.serial] = CountedPuts(
+                row.first_step, row.last_step, row.samples, row.reason.value
+            )
+        if life.closed and row.reason is records.Reason.NO_FEEDER:
+            life.forget_unread()
 
     def add_traces(self, feeders: Mapping[int, str]) -> None:
         """Give them after the last segment. Until the run has ended, one that is not on record may yet be."""
@@ -176,6 +189,7 @@ class Chunk(Struct):
     segments: list[tuple[int, list[Admitted]]] = field(default_factory=list)  # with their numbers
     # Each new event batch, and a receipt for each partial sum.
     packed: list[Packed] = field(default_factory=list)
+    carried: dict[int, int] = field(default_factory=dict)  # see ClaimsBuilder.decode
     nbytes: int = 0
 
     def add_packed(self, data: bytes, version: int | None) -> None:
@@ -206,19 +220,17 @@ class Fold:
     def add(self, segment: records.Segment) -> None:
         """Give each segment once, in order. The summary, events and claims are whole only after `finish`."""
         chunk = self._chunk
-        if self._summary.exact_uses_from is None and segment.format >= NAMES_SAVES:
-            versions = (entry.decision.version for entry in segment.entries if isinstance(entry, Version))
-            self._summary.exact_uses_from = next(versions, None)
         chunk.segments.append((segment.number, [*filter(None, map(self._admit, segment.entries))]))
         if chunk.nbytes >= CHUNK_BYTES or len(chunk.segments) >= CHUNK_SEGMENTS:
             if len(self._decoding) >= min(MOST_THREADS, len(os.sched_getaffinity(0))):
                 self._apply(*self._decoding.popleft())
-            self._decoding.append((chunk, self.claims.decode(chunk.packed, chunk.nbytes >= CHUNK_BYTES)))
+            is_large = chunk.nbytes >= CHUNK_BYTES
+            self._decoding.append((chunk, self.claims.decode(chunk.packed, is_large, chunk.carried)))
             self._chunk = Chunk()
 
     def finish(self) -> None:
         chunk, self._chunk = self._chunk, Chunk()
-        self._decoding.append((chunk, self.claims.decode(chunk.packed, bool(self._decoding))))
+        self._decoding.append((chunk, self.claims.decode(chunk.packed, bool(self._decoding), chunk.carried)))
         while self._decoding:
             self._apply(*self._decoding.popleft())
 
@@ -234,6 +246,8 @@ class Fold:
             return None
         if isinstance(entry, Version):
             for partial in entry.partials:
+                if partial.carried_spans:
+                    self._chunk.carried[len(self._chunk.packed)] = partial.carried_spans
                 self._chunk.add_packed(
                     partial.receipt or known.receipts.get(partial.id, b""), entry.decision.version
                 )
@@ -295,7 +309,6 @@ class Fold:
         elif isinstance(entry, PhaseChange):
             known.phase = entry.phase
             if entry.phase is Phase.CLOSED:
-                known.closed_at.append(known.latest)
                 known.left_at_close.update(known.names)
                 known.gone_at = dict.fromkeys(known.feeders, known.segment) | known.gone_at
 
@@ -345,7 +358,9 @@ class Fold:
             case records.RankOpened(rank, incarnation):
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation, how):
-                self._incarnation(rank, incarnation, writer).closed = how
+                life = self._incarnation(rank, incarnation, writer)
+                life.closed = how
+                life.forget_unread()
             case records.Ended(rank, incarnation, how):
                 # The writer is none of its feeders, so what they did not record keeps its open range.
                 unheard = Incarnation(began_by=known.segment)
@@ -366,10 +381,10 @@ class Fold:
                     known.unread_at[rank] = known.segment
             case records.Relayed():
                 self.events.relayed.append(row)
-            case records.Unrecorded(rank, incarnation, first, last, samples, serial):
-                life = self._incarnation(rank, incarnation, writer)
-                if serial not in life.unrecorded or samples > life.unrecorded[serial].samples:
-                    life.unrecorded[serial] = CountedPuts(first, last, samples)
+            case records.Unrecorded(rank, incarnation):
+                if row.reason is not records.Reason.NO_FEEDER:  # whose writer never had the ring
+                    self._incarnation(rank, incarnation, writer)
+                known.add_count(row)
             case records.Superseded(process):
                 if process not in known.superseded:
                     self._follow(process, writer)

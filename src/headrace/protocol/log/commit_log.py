@@ -147,6 +147,8 @@ class CommitLog:
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
         self.history = CheckpointHistory(self.pointer, used, scores, settings, self.log_state.restore, now)
         self.history.note_losses(self.log_state.losses)
+        for version in self.log_state.grades.versions:
+            self.history.note_grade(self.log_state.grades.of(version))
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.commit_at_start: Commit | None = None  # as in Peers
@@ -319,6 +321,8 @@ class CommitLog:
             self.history.add(entry, self.log_state.used_by_commit)
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
+            if score.comparison:
+                self.history.note_grade(self.log_state.grades.of(score.version))
         for named in scores_in(entry):
             self.history.note_named_score(*named, is_followers=isinstance(entry, Scored))
         if isinstance(entry, Version):
