@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "809e412eba7c188d",
+    9: "32eec5b867e3700d",
 }
 
 RECORDS = {
