@@ -45,6 +45,7 @@ nav:
       - Status, for programs: reference/status.md
       - The ledger: ledger.md
       - The guarantees in full: reference/guarantees.md
+      - Known issues: known-issues.md
       - Changelog: CHANGELOG.md
   - Internals:
       - Architecture: architecture.md

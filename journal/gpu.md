@@ -16,7 +16,17 @@ One run of `python -m benchmarks gpu` there, fetching ahead, gave:
 | 75,000 | 35 ms | 48 ms |
 | 101 M | 237 ms | 281 ms |
 
-The trainer has had many fixes since then, and none of them has run on a GPU. Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
+At 29413084, on the same kind of GPU, 23 of 28 training loops matched plain PyTorch, most to the bit. One run of each size gave:
+
+| ms a step | Plain loop | Headrace | Ratio |
+|---|---|---|---|
+| A transformer of 101 M, batch 512; 128; 32 | 248; 65; 24 | 309; 134; 119 | 1.24; 2.05; 4.9 |
+| A U-Net of 10 M, batch 128; 32 | 52; 17 | 94; 70 | 1.81; 4.2 |
+
+At 928aa515 all 115 tests of `tests/gpu` passed there. The README's loop, and one with a stream of its own, had plain PyTorch's bits, and int8 was 0.02 of the way from them.
+Teams still fail: under DDP a team of one never joins and logs nothing, and in a team of two on that one GPU, NCCL's connections on loopback are refused. Neither is traced.
+
+Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
 
 ## The digest
 

@@ -1,6 +1,7 @@
 """The documents, held against the tree and the command line. tests/cli/test_settings.py does run.toml."""
 
 import re
+import tomllib
 from pathlib import Path
 
 import typer
@@ -83,3 +84,12 @@ def test_the_reference_has_every_public_name():
     assert not [
         name for name in headrace.__all__ if f"::: headrace.{name}\n" not in PAGES[ROOT / "docs/api.md"]
     ]
+
+
+def test_the_known_issues_are_the_bugs_that_have_scripts():
+    scripts = tomllib.loads(((known := ROOT / "tests/known") / "bugs.toml").read_text())
+    text = (
+        PAGES[ROOT / "README.md"].partition("\n## Known issues\n")[2] + PAGES[ROOT / "docs/known-issues.md"]
+    )
+    assert sorted(re.findall(r"(?m)^\| (N?\d+) \| .*[^†‡] \|$", text)) == sorted(scripts)
+    assert {known / script for each in scripts.values() for script in each} == set(known.glob("*/[a-z]*.py"))
