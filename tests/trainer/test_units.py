@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn, optim
 
+from headrace import RunningNorm
 from headrace.core.native import sums
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.state.replica import TorchReplica
@@ -96,3 +97,24 @@ def test_a_team_tells_rounding_from_unequal_copies_at_any_size(size):
     grad, other = torch.randn(2, 100, generator=torch.Generator().manual_seed(0)) * size
     outlines = [outline_of(each) for each in (grad, grad * (1 + 1e-6), other)]
     assert not do_differ(outlines[:2], outlines[0][0]) and do_differ(outlines[::2], outlines[0][0])
+
+
+@pytest.mark.parametrize("density", [1, 1e20])
+def test_a_running_norm_resolves_a_faint_ripple_on_a_large_float64_field(density):
+    plain = nn.Sequential(RunningNorm(2), nn.Linear(2, 2))
+    pairs = replicas_of(plain, 0.1)
+    for _ in range(100):
+        plain[0](x := (1 + 1e-8 * torch.randn(SIZE, 2).double()) * density)
+        step_together(pairs, [model[1](model[0](x).float()).square().mean() for model, _ in pairs])
+    assert (pairs[0][0][0].mean - plain[0].mean).abs().max() < 0.1 * 1e-8 * density
+
+
+@pytest.mark.parametrize("shares", [(9, 9, 9, 8), (10, 10, 10, 9), (13, 13, 13, 12)])
+def test_a_teams_rounded_shares_leave_nothing_of_a_statistic_that_has_shrunk(shares):
+    plain = nn.Sequential(nn.BatchNorm1d(2, eps=1e-38, momentum=None), nn.Linear(2, 2))
+    (model, replica), _ = replicas_of(plain, 0.1)
+    model(x := torch.randn(rows := sum(shares), 2) * 1e-10).square().mean().backward()
+    assert replica.write_gradient(own := np.empty(replica.spec.elements, np.float32), rows)
+    vector = sum(own * (share / rows) for share in shares)
+    replica.apply(sums.add([vector], np.empty_like(vector), replica.spec, 0, rows), 1.0)
+    torch.testing.assert_close(model[0].running_var, x.var(0), rtol=1e-4, atol=0)

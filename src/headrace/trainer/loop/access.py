@@ -45,6 +45,10 @@ class Access:
         self.is_closed = True
         return True
 
+    def is_closed_by_failure(self) -> bool:
+        """Whether a teammate's failure has closed it, and no wish of its own."""
+        return False
+
     def is_model_in_use(self) -> bool:
         """Whether another thread than the caller's may be computing on it."""
         loop = self.loop_thread

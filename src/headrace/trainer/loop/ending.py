@@ -134,11 +134,22 @@ def _kept_of(run: Run, held: int) -> int:
     return history.surviving.latest_up_to(held)
 
 
-def is_crashing() -> bool:
-    """Whether an error is passing through the caller, as in a `finally`, or has ended the script."""
+def exception_at_hand() -> BaseException | None:
+    """The one that is passing through the caller, as in a `finally`, or has ended the script."""
     # At a prompt or in a notebook, the last error ended nothing, and may be hours old.
     last = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
-    return isinstance(sys.exception() or last, Exception)
+    return sys.exception() or last
+
+
+def is_crashing() -> bool:
+    return isinstance(exception_at_hand(), Exception)
+
+
+def is_failure(error: BaseException | None) -> bool:
+    """Nothing shows whether the script will get over an exception, so only it can say that."""
+    if isinstance(error, SystemExit):
+        return bool(error.code)
+    return not (error is None or isinstance(error, GeneratorExit))
 
 
 class LeavingWait:

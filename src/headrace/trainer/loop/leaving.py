@@ -171,9 +171,9 @@ class Closer:
         parts, driver, machine, link = self._parts, self._driver, self._driver.machine, self._link
         wait = ending.LeavingWait(self._timeout_s, parts.replica.state_bytes, parts.node)
         driver.hands_off = self._access.is_model_in_use()
-        is_crashing = ending.is_crashing()
-        machine.departure.has_failed = is_crashing and not self.is_ok
-        parts.outstanding.abandon_all("crashed" if is_crashing else "unused")
+        has_failed = ending.is_failure(ending.exception_at_hand()) and not self.is_ok
+        machine.departure.has_failed = has_failed or self._access.is_closed_by_failure()
+        parts.outstanding.abandon_all("crashed" if ending.is_crashing() else "unused")
         driver.leave()
         why = ""
         refusal: HeadraceError | None = None

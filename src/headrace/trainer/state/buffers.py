@@ -72,6 +72,8 @@ def _stamp(tensor: Tensor) -> tuple[int, int]:
 
 
 class Statistic(Buffer):
+    _sentinel_from = SENTINEL_FROM
+
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
         """`narrow` says that the vector is float32."""
         super().__init__(name, module, key, tensor)
@@ -101,7 +103,8 @@ class Statistic(Buffer):
             return True
         change, weight = now - before, self._weight()
         size = np.abs(before)
-        if not self._whole and (far := ~(size < SENTINEL_FROM) | (np.abs(now) < size * SHRUNK_TO)).any():
+        far = ~(size < self._sentinel_from) | (np.abs(now) < size * SHRUNK_TO)
+        if not self._whole and far.any():
             replaced = far & (now != before) & ~(np.isnan(now) & np.isnan(before))
             change[far] = 0
             change[replaced] = now[replaced]
@@ -122,8 +125,9 @@ class Statistic(Buffer):
         if self._whole:
             after = before + np.rint(change).astype(np.int64)
         elif (senders := mean[self._senders_at + moved].astype(np.float64)).any():
+            senders[np.abs(senders - 1) < 1e-6] = 1  # or rounding would leave some of a replaced value
             with np.errstate(all="ignore"):
-                ordinary = np.abs(before) < SENTINEL_FROM
+                ordinary = np.abs(before) < self._sentinel_from
                 after = np.where(ordinary, before * (1 - senders) + change, change / senders)
         else:
             after = before + change
@@ -207,6 +211,8 @@ class Count(Statistic):
 class Moment(Statistic):
     """A `RunningNorm`'s mean or variance. It advances after its `Count`."""
 
+    _sentinel_from = np.inf  # sent as a value, a large mean would be rounded to float32 in every version
+
     def __init__(
         self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool, count: Count
     ) -> None:
@@ -216,10 +222,7 @@ class Moment(Statistic):
 
     def advance(self, mean: NDArray[Any]) -> None:
         if weight := self._counted.mean_weight:
-            mean = mean.astype(np.float64) / weight
-            senders = mean[self._senders_at :]
-            senders[np.abs(senders - 1) < 1e-6] = 1  # or rounding would leave some of a replaced value
-            super().advance(mean)
+            super().advance(mean.astype(np.float64) / weight)
 
     def _weight(self) -> float:
         return self._counted.weight_of_moments()

@@ -25,7 +25,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from headrace.core.errors import HeadraceError
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.access import Access
-from headrace.trainer.loop.ending import is_crashing
+from headrace.trainer.loop.ending import is_crashing, is_failure
 from headrace.trainer.team.board import GRACE_LOOKS, LOOK_EVERY_S, Board, Stillness, Wish
 from headrace.trainer.team.channel import ENDED, Channel, TeamBroken
 
@@ -179,6 +179,9 @@ class Lockstep(Access):
         if self.has_left:
             self._raise_if_cut_short()
 
+    def is_closed_by_failure(self) -> bool:
+        return not self._board.wish and bool(self._why_cut_short())
+
     def _raise_if_cut_short(self) -> None:
         if self.is_closed and self._board.wish is not Wish.CLOSED and (why := self._why_cut_short()):
             raise HeadraceError(why)
@@ -244,7 +247,4 @@ class Lockstep(Access):
 
 
 def _wish_after(error: BaseException | None) -> Wish:
-    """Nothing shows whether the script will get over an exception, so only it can say that."""
-    if isinstance(error, SystemExit):
-        return Wish.FAILED if error.code else Wish.CLOSED
-    return Wish.CLOSED if error is None or isinstance(error, GeneratorExit) else Wish.FAILED
+    return Wish.FAILED if is_failure(error) else Wish.CLOSED
