@@ -58,3 +58,19 @@ To list the names that were dropped has no bound. So a pool only says that it wa
 ## The verdict
 
 "Diverging" was a diagnosis, and wrong once in 189 sound runs that began trained. It now says what was measured: by what factor the loss rose, and since which version. Its rule is unchanged, so it is still silent on some.
+
+## Tried from outside
+
+Six real runs set the weights to a known distance from the truth in each version, on a stream that gets harder, and recorded what `evaluate` was given. They had a team on an ensemble, samples of 4 MB, a loss that crosses 0,
+a killed stager of two, two killed keepers of three, and retrains with and without a resume. The best was the nearest kept checkpoint in each. With its only stager killed, a run refused, and named the right one of each series.
+All 874 losses had just the steps, samples and mean of the batches without `is_repeat`. Five rested on 8 samples, while one of two trainers was away. The stager with large samples held 689 MB at version 200, and 671 MB at 700.
+
+The table's simulation was then given other losses, in 30 runs each of a steady and of a harder stream.
+
+| Loss | Within 5% of the best | Worst ratio |
+|---|---|---|
+| As above, or shifted to be negative, or to cross 0 near the best | 97%, 93% | 1.1 |
+| Shifted to cross 0 halfway | 87%, 93% | 1.3 |
+| One checkpoint is 10^4 times worse, unevenly over the steps | 80%, 73% | 1.5 |
+
+A spike costs most, probably because that version may be the one that links two draws, and its ratio says little of sound weights. Putting a renewal off at such a version was not tried.

@@ -14,3 +14,5 @@
 `ruff` bans the missing calls in the source, and `tests/docs/test_conda.py` runs the tutorial on that Python.
 
 **A wrong guess.** The test first looked for "conda-forge" in `python -VV`, which that build no longer prints. It now asks for `sys.base_prefix`.
+
+**Tried since.** Under that Python, the tests of TLS and of followers pass, as do a team's restart, retrain and resume by `torchrun`, and two of the bridge's.

@@ -70,3 +70,16 @@ So when the first sample is alone, a whole batch more is drawn, which gives 3.41
 
 A process group that exists before the gate is refused. Its ports were open until then, and nothing of ours can act earlier; but such a script now fails at its first start, and so is not left running.
 `SavedSamples` and `held_out` turn core dumps off, as a `Trainer` does.
+
+## Tried from outside
+
+A Lightning team of three, with batches of two in five shapes, had no single row in 426 batches. Its sums, TorchMetrics and maxima were right with `"whole"` and with `"divided"`.
+A divided validation's *mean* was 5.0 for 4.5, with 4, 3 and 3 cases: Lightning averages the teammates' counts as integers, in the code that it uses under DDP too, so that was left.
+Maxima and minima kept infinities, 1e250, 2^53 and booleans, also across a resume. Three things did not hold.
+
+- **A wait for a main trainer that was killed returned,** and the script went on to a file that was never written. A trainer that has ended passes all barriers, and a kill looked like an end.
+  But only a kill leaves the lock's file behind, so that now raises. With `--no-locks` a living trainer on another node looks the same, so there the wait still returns.
+- **A teammate's failure passed for the script's choice to end training on,** if it was not the first teammate: only that one's exception was looked at. The run, started by hand, was a success.
+- **So did Ctrl-C in a lone trainer,** since a team and a lone trainer had two ideas of a failure. They now share one.
+
+Under a launcher, trainers that all exit with 0 make it stop the run, whatever they closed with. That is kept: the exit status is the script's own word.

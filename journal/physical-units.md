@@ -34,3 +34,16 @@ At 100 MB the crowd's noise was larger than any difference. A batch norm's part 
 **A wrong guess.** We expected the int8 wire to fail at the small end, as its least top is 2^-80. Its guard takes a finer coding there, and gradients of 1e-26 arrive within 5%.
 
 **A mistake.** The new lanes made a batch norm's vector longer and left the fingerprint alone, so a run of format 7 refused its own script. `tests/stored` showed it. The statistics' lengths are now in the fingerprint.
+
+## Tried from outside
+
+Real runs recorded each trainer's batches, and plain PyTorch then replayed the ledger's versions from them. They covered a plain loop, `accumulate`, Lightning, Accelerate, and teams under FSDP2, DDP, Lightning and no wrapper,
+with fields of 1e-30 to 1e20, losses of 1e-33 to 1e32, metrics of 1e-40 and 1e40, the three wires, clipping, a scaler, the average of the weights, and named maxima, minima and means, several across a resume.
+On the float32 wire the exported weights were within 3e-7 of the twin's, and every extreme was exact. A team with a `RunningNorm` came within 1e-3, as the twin lacks the spread between teammates. Losses of 1e-120 and 1e40 reached `status` and the ledger whole.
+Three runs that 29413084 began, with Lightning and a plateau, with an FSDP2 team, and with a plain loop, all with named buffers, resumed and matched the twin.
+
+| What did not hold | Cause | Now |
+|---|---|---|
+| A float64 density of 1e20 with a ripple of 1e-7: the `RunningNorm`'s mean was a whole deviation off, and the loss 0.10 for the twin's 0.017 | Above 1e12 a value is taken for a sentinel, and is sent in place of its change, so it was rounded to float32 in every version | That layer has no sentinels. The mean is 0.005 deviations off, which the first version leaves. A script's own `"mean"` keeps the rule, since it may begin at 1e30. |
+| Batch norm with `momentum=None` on a field of 1e-10, with the shares of a team of four and 35 rows: a variance 1e-7 off, where it is 1e-20. Found by reading, and shown without processes. | The rounded shares add up to 1 less an ulp, which leaves that much of the first value, 1 | Weights within 1e-6 of 1 count as 1, as they did for `RunningNorm` alone |
+| TensorBoard shows 1e40 as infinite, and 1e-120 as 0 | Its scalars are float32, as for PyTorch's own writer | Documented |

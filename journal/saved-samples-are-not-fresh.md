@@ -19,3 +19,5 @@ Shrinking keeps the mark, and no longer needs the closes.
 A sum over fresh samples no longer has the saved ones that a new model was trained on.
 
 **Tests.** `tests/histories` has lost its excuse for several witnesses, and requires that no saved sample is called fresh.
+
+**Tried from outside.** A lone trainer's run was resumed by a team, and retrained from scratch. The loops got 634 samples of the first job, none as fresh. The 191 different ones in surviving versions are just those that the ledger counts as used.

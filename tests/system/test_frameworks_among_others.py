@@ -1,5 +1,6 @@
 """No call of Lightning's or Accelerate's acts as if its trainer were alone. It is in the test's process."""
 
+import fcntl
 import random
 from contextlib import suppress
 from pathlib import Path
@@ -240,6 +241,19 @@ def waits(run, monkeypatch):
     monkeypatch.setattr(turns, "_wait", wait)
     yield SimpleNamespace(seen=waits, main=main)
     main.close()
+
+
+@pytest.mark.parametrize("end", ["exits", "is killed", "is killed after the barrier"])
+def test_a_barrier_raises_if_the_main_trainer_was_killed_before_it(run, end):
+    main, other = (turns.BarrierCount(Run.open(run.options["run"]), number) for number in (7, 8))
+    if end == "is killed after the barrier":
+        main.arrive()
+    if end == "exits":
+        main.close()
+    else:
+        fcntl.flock(main._lock, fcntl.LOCK_UN)  # as the kernel does
+    with pytest.raises(HeadraceError, match="died before") if end == "is killed" else suppress():
+        other.barrier(7)
 
 
 def accelerated(run):

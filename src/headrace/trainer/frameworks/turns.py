@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from headrace.core.errors import HeadraceError
-from headrace.core.settings.run import Run
+from headrace.core.settings.run import NO_LOCKS_FILE, Run
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +54,7 @@ class BarrierCount:
         self.close = weakref.finalize(self, _release, self._lock, _lock_file(run, str(trainer_id)))
 
     def barrier(self, main_id: int, gives_up: Callable[[], bool] = bool) -> None:
-        """Returns once the main trainer has come as far, or has ended."""
+        """Returns once the main trainer has come as far, or has exited. Raises if it was killed before."""
         self.arrive()
         path, patience_s = _lock_file(self._run, str(main_id)), self._run.config.training.leave_timeout_s
         if main_id != self._id and self._is_behind(path):
@@ -65,6 +65,12 @@ class BarrierCount:
                     "old: have every trainer stop by the same rule, such as a version, and wait only after "
                     "its loop; or raise training.leave_timeout_s."
                 )
+        are_locks_shared = not (self._run.directory / NO_LOCKS_FILE).exists()
+        if main_id != self._id and are_locks_shared and _barriers_before_death(path) < self._passed:
+            raise HeadraceError(
+                "The main trainer died before it came to this barrier, so its files may be old or missing: "
+                "take the weights from `headrace export`."
+            )
 
     def arrive(self) -> None:
         """Passes a barrier without waiting."""
@@ -134,6 +140,14 @@ def _barriers_of(path: Path) -> float:
     """A trainer that has ended has passed them all."""
     with suppress(OSError), path.open("rb") as lock:
         if not _takes(lock, writes=False):
+            return os.fstat(lock.fileno()).st_size
+    return math.inf
+
+
+def _barriers_before_death(path: Path) -> float:
+    """Only a trainer that is killed leaves its file behind, with no lock on it."""
+    with suppress(OSError), path.open("rb") as lock:
+        if _takes(lock, writes=False) and path.exists():
             return os.fstat(lock.fileno()).st_size
     return math.inf
 
