@@ -2,7 +2,7 @@
 
 import fcntl
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -252,7 +252,7 @@ def test_a_barrier_raises_if_the_main_trainer_was_killed_before_it(run, end):
         main.close()
     else:
         fcntl.flock(main._lock, fcntl.LOCK_UN)  # as the kernel does
-    with pytest.raises(HeadraceError, match="died before") if end == "is killed" else suppress():
+    with pytest.raises(HeadraceError, match="died before") if end == "is killed" else nullcontext():
         other.barrier(7)
 
 
