@@ -6,11 +6,13 @@ from collections import deque
 from collections.abc import Callable, MutableSequence
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
-from benchmarks.control.puppets import FeederPuppet, StagerPuppet
+from benchmarks.control.puppets import FeederPuppet, shared_routes
 from benchmarks.topology.roles import die_with_parent
 from headrace.core.host import NOTHING, Receiver
 from headrace.core.settings.run import Run
+from headrace.stager import view
 from headrace.transport.host import RealHost
 from headrace.transport.link import SocketLink
 from headrace.transport.loop import Loop
@@ -98,9 +100,9 @@ class NearHost(RealHost):
         return super().sockets() + len(self.pipes) + 1  # with the listener
 
 
-def stagers(numbers: range, round_s: float, new_host: Callable, run: Run) -> list:
+def stagers(numbers: range, puppet: Callable, new_host: Callable, run: Run) -> list:
     """Rows keep within racks, so a process is one."""
-    return [StagerPuppet(new_host(), run, f"stager-{n}", f"rack-{numbers[0]}", round_s) for n in numbers]
+    return [puppet(new_host(), run, number, f"rack-{numbers[0]}") for number in numbers]
 
 
 def feeders(numbers: range, new_host: Callable, run: Run) -> list:
@@ -112,6 +114,7 @@ def play(directory: Path, cast: Callable, is_wired: bool, most_sockets: MutableS
     die_with_parent()
     os.nice(NICENESS)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    patch.object(view, "Routes", shared_routes).start()
     run, loop = Run.open(directory), Loop()
     puppets = cast(partial(NearHost, run, loop, Calls(loop), None if is_wired else {}), run)
 
