@@ -10,7 +10,7 @@ import json
 import tempfile
 import zipfile
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -23,10 +23,13 @@ from msgspec.structs import replace
 from benchmarks.harness import figures
 from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
 from benchmarks.harness.faults import Strike
+from benchmarks.harness.layered import BACKWARD_SHARE
 from benchmarks.harness.records import Desk, Record
 from benchmarks.harness.watcher import Sweep
 from benchmarks.harness.workload import MB, Peer, Workload
+from benchmarks.scaling.links import read_links
 from benchmarks.scaling.machine import ROLES, Report
+from benchmarks.scaling.yardstick import SMALL_GRID, Exchange, yardstick
 from benchmarks.sst.goodput import summarize as summarize_peer
 from check.judge.measured import failures
 from headrace.ledger.history import VersionInfo
@@ -161,6 +164,57 @@ def longest_gaps(evidence: Evidence, machines: list[Machine]) -> list[dict[str, 
     ]
 
 
+def pace(evidence: Evidence) -> dict[str, float]:
+    """From the window's first version on. A cut batch counts in part, and a last standstill counts."""
+    times, training = figures.version_times(evidence), evidence.workload.training
+    if len(times) < 2:
+        return {"share": 0.0}
+    version_s = max(np.diff(times).mean(), (evidence.closes_at - times[0]) / len(times))
+    samples = Counter()
+    for offer in evidence.counted():
+        samples[offer.version] += offer.size
+    counted = samples.total() / max(1, len(samples)) / training.batch / training.trainers
+    return {
+        "version_ms": round(1000 * float(version_s), 1),
+        "counted": round(counted, 3),
+        "share": round(counted * training.compute_ms / 1000 / float(version_s), 3),
+    }
+
+
+def exchange_of(workload: Workload, nodes_a_link: int = 1) -> Exchange:
+    training = workload.training
+    return Exchange(
+        training.parameters, training.compute_ms / 1000, training.layers or 1, BACKWARD_SHARE, nodes_a_link
+    )
+
+
+def small_share(records: Path, like: Workload) -> float:
+    result, workload = judge(records, 0), common_workload(records)
+    is_alike = (exchange_of(workload), workload.training.batch) == (exchange_of(like), like.training.batch)
+    is_calm = not (workload.faults or result["killed"] or result["late"] or result["failures"])
+    if not (result["trainers"] == SMALL_GRID and is_alike and is_calm and result["yardstick"]["share"]):
+        raise SystemExit(
+            f"Give --small a sound run of the same workload, with 8 trainers and --no-faults: not {records}."
+        )
+    return result["yardstick"]["share"]
+
+
+def yardstick_figures(
+    evidence: Evidence, records: Path, training: list[Machine], small: Sequence[Path]
+) -> dict[str, Any]:
+    workload, links, ours = evidence.workload, read_links(records), pace(evidence)
+    nodes_a_link = max(sum(name.startswith("trainer-") for name in m.report.starts) for m in training)
+    if links and len(links) != (wanted := -(-workload.training.trainers // nodes_a_link)):
+        raise SystemExit(
+            f"Run `links` on each of the {wanted} training machines: {records} has {len(links)} of its files."
+        )
+    small_shares = [small_share(each, workload) for each in small]
+    compared = yardstick(exchange_of(workload, nodes_a_link), ours["share"], links, small_shares)
+    return (
+        ours | compared | {"links_mb_s": spread([rate / MB for rate in links]), "small_shares": small_shares}
+    )
+
+
 def gloo_figures(records: Path) -> dict[str, Any] | None:
     if not (parts := [json.loads(path.read_text()) for path in records.glob("gloo-*.json")]):
         return None
@@ -220,7 +274,7 @@ def compare(our_records: Path, peer_records: Path) -> dict[str, Any]:
     return {"peer_ratio": ratio, "failures": failed, "ours": ours, "peer": theirs}
 
 
-def judge(records: Path, destroyed: int) -> dict[str, Any]:
+def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str, Any]:
     machines = {role: [Machine(path) for path in records.glob(f"{role}-*.zip")] for role in ROLES}
     everyone = [machine for some in machines.values() for machine in some]
     workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
@@ -260,6 +314,7 @@ def judge(records: Path, destroyed: int) -> dict[str, Any]:
         "versions": len(figures.version_times(evidence)),
         "goodput_mb_s_a_trainer": round(goodput / MB / workload.training.trainers, 3),
         "goodput_share": round(goodput / min(offered, workload.capacity_bytes_s), 4),
+        "yardstick": yardstick_figures(evidence, records, machines["training"], small),
         "drop_rate": round(1 - goodput / offered, 4),  # of the window: what was not used by its end
         "participation": round(figures.participation(evidence), 3),
         "selection_bias": figures.selection_bias(evidence)["rank"],

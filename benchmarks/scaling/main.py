@@ -6,6 +6,9 @@ machine for each address, and as many `training` and `simulation` machines as it
 `gloo`, on each training machine, leaves a file that `judge` reads too. The machines' clocks should agree
 within a few tens of milliseconds.
 
+Before the run, and before any link is spoilt on purpose, run `links` on each training machine. With its files
+`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py.
+
 With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload with
 one simulation machine, such as machines.toml. `compare` judges a run of each system, and gives their ratio.
 """
@@ -17,6 +20,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, Workload, load_workload, parse_options
+from benchmarks.scaling.links import measure_link
 from benchmarks.scaling.machine import ROLES, run_machine
 
 
@@ -57,14 +61,16 @@ def parse(argv: list[str]) -> argparse.Namespace:
     verbs = parser.add_subparsers(dest="verb", required=True)
     machine = verbs.add_parser("machine", help="play one machine's part in a run")
     gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
+    links = verbs.add_parser("links", help="play one machine's part in measuring the links")
     judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
     compare = verbs.add_parser("compare", help="judge a run of Headrace and one of the peer")
     compare.add_argument("ours", type=Path, help="the directory of Headrace's records")
     compare.add_argument("peer", type=Path, help="the directory of the peer's records")
-    for verb in (machine, gloo, judge):
+    for verb in (machine, gloo, links, judge):
         verb.add_argument("records", type=Path, help="the directory of records")
-    for verb in (machine, gloo):
+    for verb in (machine, gloo, links):
         verb.add_argument("--index", type=int, required=True, help="among the machines of its role, from 0")
+    for verb in (machine, gloo):
         verb.add_argument("--trainers", type=int, required=True)
         verb.add_argument("--workload", type=Path, default=WORKLOADS / "scaling.toml", metavar="FILE")
     machine.add_argument("--role", choices=ROLES, required=True)
@@ -98,10 +104,24 @@ def parse(argv: list[str]) -> argparse.Namespace:
     }.items():
         machine.add_argument(flag, nargs="+", default=[], metavar="KEY=VALUE", help=meaning)
     gloo.add_argument("--meet", required=True, metavar="HOST:PORT", help="a free port on machine 0")
+    links.add_argument(
+        "--machines",
+        type=lambda text: list(map(address, text.split(","))),
+        required=True,
+        metavar="HOST:PORT,...",
+        help="a free port on each training machine, by index",
+    )
+    links.add_argument("--start", type=float, required=True, help="the Unix time at which all begin to count")
+    links.add_argument("--seconds", type=float, default=10.0)
+    judge.add_argument(
+        "--small", type=Path, nargs="+", default=[], metavar="DIR", help="records of calm runs of 8 trainers"
+    )
     judge.add_argument("--destroyed", type=int, default=0, help="trainer nodes that left no records")
     options = parser.parse_args(argv)
     if options.verb == "machine" and options.system == "peer" and not (options.meet and options.relay):
         machine.error("give the peer --meet and --relay")
+    if options.verb == "links" and len(options.machines) < 2:
+        links.error("give --machines at least two addresses")
     return options
 
 
@@ -109,6 +129,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     options = parse(argv)
     if options.verb == "machine":
         return run_machine(sized(options), options)
+    if options.verb == "links":
+        return measure_link(options)
     # The rest import PyTorch, which simulation machines need not have.
     if options.verb == "gloo":
         from benchmarks.scaling.gloo import all_reduce
@@ -118,4 +140,4 @@ def main(argv: list[str]) -> dict[str, Any]:
 
     if options.verb == "compare":
         return compare(options.ours, options.peer)
-    return judge(options.records, options.destroyed)
+    return judge(options.records, options.destroyed, options.small)

@@ -1,6 +1,7 @@
 """A model of a large run's pace: the real machines, over links of a given speed. It measures nothing.
 
-`python -m tests.simulator.capped --nodes 8 512` prints a line for each case. The simulator's tiny vector is
+`python -m tests.simulator.capped --nodes 8 512` prints a line for each case, and `--case NAME` for a frozen
+one. Each has the figures of benchmarks/scaling/yardstick.py. The simulator's tiny vector is
 charged to the links (shared_links.py) as if it had the model's size. Processors cost nothing, the leader's
 too: `python -m benchmarks control` measures that.
 
@@ -10,15 +11,19 @@ charged only what they would carry if all were roots.
 """
 
 import argparse
+import dataclasses
 import gc
 import itertools
 import json
+import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import asdict, dataclass
 from functools import lru_cache
 from unittest.mock import patch
 
+from benchmarks.harness.workload import WORKLOADS
+from benchmarks.scaling.yardstick import SMALL_GRID, Exchange, yardstick
 from headrace.core import layout
 from headrace.core.layout import Layout, ModelSpec, Routes
 from headrace.protocol.round import deadline
@@ -47,6 +52,12 @@ class Case:
     gbit_s: float = 200.0  # each node's link, each way
     pause_every_s: float = PAUSE_S
     seed: int = 0
+    rounds: int = 12
+
+
+NAMED = {
+    name: Case(**fields) for name, fields in tomllib.loads((WORKLOADS / "capped.toml").read_text()).items()
+}
 
 
 @contextmanager
@@ -126,8 +137,28 @@ def pace(site: Site, case: Case, rounds: int) -> dict:
     }
 
 
-def main() -> None:
+@lru_cache
+def play(case: Case) -> dict:
+    with capped(case) as (site, links):
+        bring_weather(site, links, case)
+        return pace(site, case, case.rounds)
+
+
+def figures(case: Case) -> dict:
+    """The ideal has the links as they were before the weather. Layers are written all through the compute."""
+    small = play(
+        Case(
+            SMALL_GRID, case.parameters, "calm", case.compute_s, case.gbit_s, PAUSE_S, case.seed, case.rounds
+        )
+    )
+    exchange = Exchange(case.parameters, case.compute_s, TURNS, backward_share=1.0)
+    links = [case.gbit_s * 1e9 / 8] * case.nodes
+    return asdict(case) | play(case) | yardstick(exchange, play(case)["share"], links, [small["share"]])
+
+
+def main(argv: list[str] | None = None) -> None:
     parser = argparse.ArgumentParser("python -m tests.simulator.capped", description=__doc__)
+    parser.add_argument("--case", nargs="+", choices=NAMED, help="these, and no other option but --seed")
     parser.add_argument("--nodes", type=int, nargs="+", default=[8, 64])
     parser.add_argument("--parameters", type=float, nargs="+", default=[1e6, 1e8, 1.3e9])
     parser.add_argument("--weather", nargs="+", choices=WEATHERS, default=list(WEATHERS))
@@ -137,13 +168,19 @@ def main() -> None:
     )
     parser.add_argument("--pause-every-s", type=float, nargs="+", default=[PAUSE_S])
     parser.add_argument("--seed", type=int, nargs="+", default=[0])
-    parser.add_argument("--rounds", type=int, default=12)
-    *choices, rounds = vars(parser.parse_args()).values()
+    parser.add_argument("--rounds", type=int, nargs="+", default=[Case.rounds])
+    options = vars(parser.parse_args(argv))
+    if names := options.pop("case"):
+        if any(key != "seed" and value != parser.get_default(key) for key, value in options.items()):
+            parser.error("a named case is frozen: give it no option but --seed")
+        cases = [
+            (name, dataclasses.replace(NAMED[name], seed=seed)) for name in names for seed in options["seed"]
+        ]
+    else:
+        cases = [(None, Case(*fields)) for fields in itertools.product(*options.values())]
     gc.set_threshold(1_000_000)  # a large grid has millions of objects
-    for case in itertools.starmap(Case, itertools.product(*choices)):
-        with capped(case) as (site, links):
-            bring_weather(site, links, case)
-            print(json.dumps(asdict(case) | pace(site, case, rounds)), flush=True)
+    for name, case in cases:
+        print(json.dumps({"case": name} | figures(case)), flush=True)
 
 
 if __name__ == "__main__":
