@@ -38,10 +38,10 @@ def widened(seed: int) -> Surrogate:
     return model
 
 
-def simulate(directory: Path, seed: int) -> None:
+def simulate(directory: Path, seed: int, trainers: int) -> None:
     plasma, random = Plasma(seed), np.random.default_rng(seed)
     with headrace.Producer() as out:
-        wait_for_trainers(TRAINERS)
+        wait_for_trainers(trainers)
         step = 0
         while not (directory / "finish").exists():
             step += 1
@@ -92,15 +92,15 @@ def held_out_loss(states: list[dict], seed: int) -> float:
     return float(np.mean(losses))
 
 
-def measure(dtype: str, seed: int, seconds: float) -> dict[str, float]:
+def measure(dtype: str, seed: int, seconds: float, trainers: int = TRAINERS) -> dict[str, float]:
     with site.scratch("precision") as directory:
-        command = [sys.executable, "-m", __name__, str(directory), str(seed), str(seconds)]
+        command = [sys.executable, "-m", __name__, str(directory), str(seed)]
         with headrace.LocalRun(
             directory / "run",
-            simulation=command,
-            training=command,
-            trainers=TRAINERS,
-            stagers=TRAINERS,
+            simulation=[*command, str(trainers)],
+            training=[*command, str(seconds)],
+            trainers=trainers,
+            stagers=trainers,
             settings={"staging": {"unseen_mb": 1, "reservoir_mb": 16}, "training": {"wire_dtype": dtype}},
             env=site.ENVIRONMENT,
             wrap=site.number_trainers,
@@ -128,5 +128,8 @@ def main(argv: list[str]) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    arguments = Path(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3])
-    train(*arguments, int(sys.argv[4])) if sys.argv[4:] else simulate(*arguments[:2])
+    arguments = Path(sys.argv[1]), int(sys.argv[2])
+    if sys.argv[4:]:
+        train(*arguments, float(sys.argv[3]), int(sys.argv[4]))
+    else:
+        simulate(*arguments, int(sys.argv[3]))

@@ -40,6 +40,8 @@ def command(role: str, job: Job) -> list[str]:
 def launch(job: Job, directory: Path, trainer: str) -> headrace.LocalRun:
     directory.mkdir(parents=True)
     jobs.progress_of(directory, "w+")
+    if trainer == "mistaken":  # or a short run would close before its retrain
+        (directory / "awaits_retrain").touch()
     return headrace.LocalRun(
         directory,
         simulation=command("rank", job),
@@ -77,6 +79,7 @@ def compare(job: Job, directory: Path) -> dict:
     with launch(job, directory / "retrained", "mistaken") as run:
         told_at = await_verdict(run)
         version = headrace.retrain(run.directory, training=command("trainer", job), source="best")
+        (run.directory / "awaits_retrain").unlink()
         run.wait(LONGEST_S)
     ledgers = {name: headrace.Ledger.open(directory / name) for name in ("sound", "retrained")}
     _, thirds = jobs.true_losses(ledgers, job, directory / "sound")
@@ -122,8 +125,10 @@ def main(argv: list[str]) -> dict:
 
 if __name__ == "__main__":
     role, given = sys.argv[1], msgspec.json.decode(sys.argv[2], type=Job)
-    progress = jobs.progress_of(Path(os.environ["HEADRACE_RUN"]))
+    progress = jobs.progress_of(directory := Path(os.environ["HEADRACE_RUN"]))
     if role == "mistaken":
         jobs.trainer(given, progress, lambda done: MISTAKE if done >= halfway(given) else 1.0)
+    elif role == "rank":
+        jobs.rank(given, progress, may_end=lambda: not (directory / "awaits_retrain").exists())
     else:
-        {"rank": jobs.rank, "trainer": jobs.trainer}[role](given, progress)
+        jobs.trainer(given, progress)

@@ -43,7 +43,7 @@ def progress_of(directory: Path, mode: str = "r+") -> np.memmap:
     return np.memmap(directory / "progress", np.int64, mode, shape=(2,))
 
 
-def rank(job: Job, progress: np.memmap) -> None:
+def rank(job: Job, progress: np.memmap, may_end: Callable[[], bool] = lambda: True) -> None:
     with headrace.Producer() as out:
         plasma = Plasma(job.seed, out.rank, RANKS)
         wait_for_trainers(job.nodes)
@@ -51,6 +51,8 @@ def rank(job: Job, progress: np.memmap) -> None:
             deadline = time.monotonic() + PATIENCE_S
             while progress[VERSION] < (step - 2) * ROUNDS_PER_STEP and time.monotonic() < deadline:
                 time.sleep(0.002)
+            while step == job.stop - 1 and not may_end():
+                time.sleep(0.05)
             put_step(out, plasma, step, job.steps)
             progress[STEP] = step
 
