@@ -90,7 +90,7 @@ class Training:
             "name": self.job["called"],
             "step_ahead": self.style == "ahead",
             "restart_schedule": self.job["rate"] != FIRST_RATE,
-            "averaged_buffers": ["drift"],
+            "averaged_buffers": {"drift": "mean"},
             "ema_decay": 0.9 if self.mix["ema"] else None,
             "evaluate": self.within(self.evaluate, False) if self.mix["held_out"] else None,
             "on_version": self.within(self.on_version, False),
@@ -151,7 +151,9 @@ class Training:
     def evaluate(self, batch: Any) -> float:
         loss = random.random()
         self.model.drift += 1000
-        self.record("score", v=self.trainer.version, samples=self.listed(batch), loss=loss)
+        self.record(
+            "score", v=self.trainer.version, samples=self.listed(batch), loss=loss, repeat=batch.is_repeat
+        )
         return loss
 
     def obey(self, order: Event) -> None:

@@ -24,7 +24,9 @@ def write(
     return rig.finish(running), int(allocations)
 
 
-@pytest.mark.parametrize("pairs", [{}, {"kinds.k.target_after": "1"}], ids=["tiles", "pairs"])
+@pytest.mark.parametrize(
+    "pairs", [{}, {"kinds.k.target_after": "1", "step": "@count"}], ids=["tiles", "pairs"]
+)
 def test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_fits(rig, pairs):
     steps, blocks = 52, 25
     ledger, _ = write(rig, TILES | pairs, steps=steps, variables=4, blocks=blocks, work_s=0.01)
@@ -54,6 +56,14 @@ def test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing
 def test_a_first_heavy_step_keeps_blocks_from_all_over_the_domain(rig, variables):
     write(rig, steps=1, variables=variables, blocks=64, work_s=0.35 / 64 / variables)
     assert {sample.position[0] // 64 for sample in rig.samples("k")} == {0, 1, 2, 3}
+
+
+def test_blocks_that_the_deadline_cuts_outside_a_draw_are_bias_and_in_no_chance(rig):
+    """The step halves its turn four times, and still runs out long before its last block."""
+    ledger, _ = write(rig, steps=1, variables=1, blocks=2000, work_s=0.005)
+    samples, (bias,) = rig.samples("k"), ledger.bias()
+    assert {sample.chance for sample in samples} == {1 / 16}
+    assert bias.asked == 1 and bias.kept == len(samples) / 2000 < 1 / 32
 
 
 def test_the_turns_begin_no_later_for_heavy_steps_that_are_slow_at_first(rig):

@@ -9,7 +9,7 @@ typedef struct {
                      `deadline` */
     int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
     int64_t bytes; /* unless 0, those of a late put, which then gives only some of its fields */
-    double late_part; /* of the kind's boxes in this step */
+    double late_part; /* of the kind's boxes in this step, that lost in a draw */
 } Gathering;
 
 /* It holds for the next put. */
@@ -17,6 +17,13 @@ void hr_note_gathering(headrace *out, Gathering gathering);
 
 /* For a kind that was declared with attributes: its later puts have these instead. */
 headrace_status hr_revise_attributes(headrace *out, const char *kind, const char *attributes);
+
+/* Further values of a ring's `closed`: see ring/layout.py. */
+#define HR_UNKNOWN ((headrace_ending)3)
+#define HR_AT_REST 4
+
+/* While it is at rest, a rank that vanishes may have ended well, by `_exit`. */
+void hr_note_rest(headrace *out, bool is_at_rest);
 
 int64_t hr_rank_in_member(const headrace *out);
 bool hr_holds_steps_out(const headrace *out);

@@ -69,6 +69,8 @@ typedef struct {
     int asked_now, won_now, steps_left;
 } Luck;
 
+enum { LUCK_SIZES = 32 }; /* each within a factor of 4 */
+
 /* What the checks found for a put's fields, as in producer/outline.py. */
 typedef struct {
     uint64_t hash;
@@ -89,7 +91,7 @@ typedef struct Kind {
     int64_t looked_at, last_looked_at; /* of those puts, and in its latest step that had any */
     Thinning thinning;
     Turns turns;
-    Luck luck;
+    Luck luck[LUCK_SIZES];
     uint32_t turn_point; /* where its turns last began, in 2^32nds of its puts; 0 before the first */
     int64_t series_count;
     Series **series;
@@ -118,8 +120,8 @@ headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts);
 /* Whether a put of the kind had this box in the step whose budget has that number. */
 bool hr_has_box(const Kind *kind, int64_t box, int64_t number);
 
-/* Notes that one has, after so many earlier puts. */
-headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t earlier_puts);
+/* Notes that one has, after at most so many others. */
+headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t others);
 
 /* For the first put of all that names no kind: fails if it was probably meant for one that is declared. */
 headrace_status hr_check_unnamed(const Kinds *kinds, const Fields *fields);

@@ -50,6 +50,7 @@ from headrace.ring.layout import (
     RelayedEntry,
     TallyEntry,
 )
+from headrace.ring.overruns import LIMIT_US
 from headrace.ring.reader import Place, RingReader
 
 ENTRIES_AT_ONCE = 256
@@ -74,6 +75,7 @@ class RingSource:
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.on_closed: Callable[[RankClosed], None] = lambda _: None
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
+        self._worked_ms = LIMIT_US / 1e3  # likewise, in processor time, which matters only beyond that
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
         self._windows = Windows(backlog, config, Holdout(config))
@@ -152,12 +154,13 @@ class RingSource:
             self.ended = True
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
-            if ending in ("finished", "unknown"):  # any other end may have come in the middle of a step
+            how = reader.ending_once_gone
+            if how in ("finished", "unknown"):  # any other end may have come in the middle of a step
                 self._windows.end_step()
             self._windows.give_up()
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
-                self._close(self._incarnation, ending or "died")
+                self._close(self._incarnation, how)
                 if not self._was_told:
                     self._event_buffer.note_unasked(reader.rank)
                 self._sight(news_of_ending(ending, self._was_told))
@@ -227,6 +230,10 @@ class RingSource:
                 self._note_block(blocked_ms, unexcused_ms := 0.0 if raw else blocked_ms)
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
                 self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
+        worked_ms, step = self.reader.most_work
+        if worked_ms > self._worked_ms and (last_chance or (step >= 0 and not self._event_buffer.full)):
+            self._worked_ms = worked_ms
+            self._event_buffer.write(Stalled(self.reader.rank, max(0, step), worked_ms, is_worked=True))
 
     def note_segment(self, segment: int, heard_at: float) -> None:
         if not self.reader.ending or heard_at < self.reader.last_active_at:
@@ -402,7 +409,7 @@ class RingSource:
             if chunk:
                 reader.mark_freed(entry.first_chunk)
 
-        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, entry.nbytes, on_unused, on_gone)
+        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused, on_gone)
         if unsent:
             held = HeldPut(
                 self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release

@@ -43,7 +43,7 @@ from headrace.keeper.relays import Relays
 from headrace.protocol.log.commit_log_events import BatchesArrived
 from headrace.protocol.recovery.catch_up import Donors
 from headrace.protocol.round.coordinator import Coordinator
-from headrace.protocol.run.membership import Membership
+from headrace.protocol.run.membership import DonorsNamed, Membership
 
 MAX_BACKLOG_BYTES = 1 << 20
 
@@ -159,6 +159,7 @@ class Broadcaster(Receiver):
         admission: Admission,
         leave_answers: dict[int, LeaveAnswer],
         carry_over_s: float,
+        is_saving: bool,
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -235,6 +236,7 @@ class Broadcaster(Receiver):
                         for partial in commit_log.log_state.accounts[member].used
                     ],
                     verdicts=self._verdicts(own),
+                    heard={m: status.sent_at for m in members if (status := membership.seen[m].status)},
                 ),
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,
@@ -244,6 +246,7 @@ class Broadcaster(Receiver):
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
+                    is_saving=is_saving,
                     founding=commit_log.pointer.lineage,
                     earlier=commit_log.pointer.earlier,
                     terms=commit_log.pointer.terms,
@@ -263,6 +266,8 @@ class Broadcaster(Receiver):
                 joining=JoiningTerms(error=error, model_may_change=model_may_change, weights=weights),
                 samples=replace(sharing.orders[g], trains_on=trains_on, past=past),
             )
+            if heard:
+                membership.step(DonorsNamed(assignment.recovery), now)
             for relay in chosen:
                 link = self.links[relay]
                 if relay == assignment.first_relay or self._told.get(link) != assignment.heartbeat:

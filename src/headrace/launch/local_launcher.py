@@ -31,7 +31,7 @@ from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.trainers import LaunchedTrainers
-from headrace.ring.endings import bytes_left_behind
+from headrace.ring.unread import bytes_left_behind
 from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
 
@@ -301,7 +301,7 @@ class LocalLauncher(Launcher):
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")
         at_once = spec.ranks * spec.at_once
         node = f"feeder-{(slot * spec.ranks + rank) * spec.feeders // at_once}"
-        child = self._make.process(name, [*spec.simulation], node=node)
+        child = self._make.process(name, [*spec.simulation], node=node, is_rank=True)
         child.env["HEADRACE_RANKS"] = str(spec.ranks)
         child.env.setdefault(NODES_VARIABLE, str(spec.feeders))
         child.env.setdefault(RANKS_VARIABLE, str(-(-at_once // spec.feeders)))

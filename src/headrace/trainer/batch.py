@@ -155,16 +155,16 @@ class Samples:
 
     @cached_property
     def fresh(self) -> NDArray[np.bool_]:
-        """False for each sample that is replayed."""
+        """False for each sample that is replayed, or that an earlier job has saved."""
         return self._each([part.fresh for part in self._parts], np.bool_)
 
     @cached_property
     def chance(self) -> NDArray[np.float64]:
-        """The probability with which it was kept. A mean weighted by its inverse is that of all that was put.
+        """The probability with which it was kept. Weight by its inverse to estimate all that was put.
 
         It is 1 under a light load, and less wherever the keep rate, the policy's weights, a rank's deadline
         or a stager's buffer thinned the stream. A replayed sample has that of its first use, times its
-        weight in replay, and at most 1.
+        weight in replay, and at most 1. It corrects only in part for a rank that is short of time or room.
         """
         return self._each([part.chance for part in self._parts], np.float64)
 
@@ -237,6 +237,8 @@ class Batch:
     Attributes:
         kinds (dict[str, Samples]): For each kind that this node has seen so far, even if none is in this
             batch.
+        is_repeat (bool): True if `evaluate` gets it only to compare a checkpoint with an earlier one. It is
+            then no part of the held-out loss.
     """
 
     def __init__(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement | None = None) -> None:
@@ -247,6 +249,7 @@ class Batch:
         self.kinds = {
             kind: Samples(kind, ref.schemas[kind], parts[kind], memory, config, place) for kind in parts
         }
+        self.is_repeat = ref.is_repeat
         self._parts, self._shortened_to = ref.parts, 0
 
     def __len__(self) -> int:

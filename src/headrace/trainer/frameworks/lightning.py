@@ -6,6 +6,7 @@ clipping and the schedulers. Lightning's count of steps is set to the version, a
 trainer is the main one. journal/frameworks.md has the reasons.
 """
 
+import logging
 import os
 import signal
 from collections import deque
@@ -40,6 +41,8 @@ try:
     from headrace.trainer.frameworks.lightning_values import LoggedValues
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
+
+log = logging.getLogger(__name__)
 
 # In a checkpoint of Lightning's: see origin.py.
 RUN_KEY, BEGAN_WITH_KEY = "headrace_run", "headrace_began_with"
@@ -226,26 +229,33 @@ class LightningStrategy(RankedStrategy):
 
     def teardown(self) -> None:
         trainer, lists, lightning = self.trainer, self._lists, self._module.trainer
+        has_waited = False
         try:
             self._end_set_up()
             if trainer:
-                trainer.close()  # first, since Lightning moves the model off its GPU
+                trainer.close(ok=not self._has_failed)  # first, since Lightning moves the model off its GPU
                 self.trainer = None
             super().teardown()
             if trainer and lists and not self._has_failed:
                 if self.is_global_zero:
                     lists.refresh()
                     lists.publish(trainer.version)
-                if self._has_ended_for_all:
-                    self._await_main()
+                if has_waited := self._has_ended_for_all:
+                    self._await_last_lists()
                 self._share_lists(trainer.version)
         finally:
             callbacks = lightning.callbacks  # type: ignore[attr-defined]
             for hooks in [each for each in callbacks if isinstance(each, FirstCallback)]:
                 callbacks.remove(hooks)
                 hooks.release()
-            if self._progress and not self._has_ended_for_all:
-                self._progress.close()
+            if trainer and self._progress and not has_waited:  # so that all count their barriers alike
+                self._progress.arrive()
+
+    def _await_last_lists(self) -> None:
+        try:
+            self._await_main()
+        except HeadraceError:  # the script has not asked to wait, and this fit has succeeded
+            log.warning("Going on without the main trainer, whose files may not be whole.")
 
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
