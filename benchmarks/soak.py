@@ -29,6 +29,7 @@ def main(argv: list[str]) -> dict:
     parser = chaos.parser("soak", __doc__)
     parser.add_argument("--minutes", type=float, default=30.0)
     parser.add_argument("--every", type=float, default=40.0, help="seconds from one fault to the next")
+    parser.add_argument("--commits", type=int, default=KEPT_CHECKPOINTS, help="before levels are read")
     parser.set_defaults(trainers=4, size="small", wire="float32", ways=chaos.WAYS)
     args = parser.parse_args(argv)
     mix = chaos.mix_of(args, 60 + 60 * args.minutes)
@@ -57,7 +58,7 @@ def play(c: Cluster) -> None:
 
     story.begin(c)
     story.settle(c)
-    c.commits(KEPT_CHECKPOINTS)  # until then, the history of checkpoints is still filling up
+    c.commits(options["commits"])  # until then, the history of checkpoints is still filling up
     start = now()
     (reader := threading.Thread(target=read, daemon=True)).start()
     try:

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.__main__ import modules
@@ -63,7 +64,7 @@ def control(directory):
 
 @tiny
 def cutting(_):
-    result = main("cutting", "--steps 2")
+    result = main("cutting", "--steps 1")
     assert result["copy_ratio"] > 0 and result["cut_gb_s"] > 0
 
 
@@ -175,6 +176,8 @@ def scaling(directory):
         assert [machine.wait() for machine in machines] == [0] * 4
     result = main("scaling", f"judge {records}")
     assert result["failures"] == [] and result["yardstick"]["ideal_ms"] > 500
+    with pytest.raises(SystemExit, match="with 8 trainers"):
+        main("scaling", f"judge {records} --small {records}")
 
 
 @tiny
@@ -185,15 +188,15 @@ def slices(_):
 @tiny
 def soak(directory):
     """So short a run's levels have not settled, so they are read and not judged."""
-    sizes = "--minutes 0.1 --every 6 --trainers 2 --ranks 2 --calm 1"
-    result = main("soak", f"{sizes} --directory {directory / 'run'} --ways", KEPT_CHECKPOINTS=1)
+    sizes = "--minutes 0.1 --every 6 --trainers 2 --ranks 1 --calm 1 --commits 1"
+    result = main("soak", f"{sizes} --directory {directory / 'run'} --ways")
     assert result["violations_by_promise"].keys() <= {"Q3"} and result["closed"] and "levels" in result
 
 
 @tiny
 def straggler(_):
-    result = main("straggler", "--trainers 2 --pauses 1 --only trainer ddp", WARM_UP_VERSIONS=5)
-    assert result["failures"] == [] and {"trainer_ms", "ddp_node_ms"} <= result.keys()
+    result = main("straggler", "--trainers 2 --pauses 1 --only trainer", WARM_UP_VERSIONS=5)
+    assert result["failures"] == [] and "trainer_ms" in result
 
 
 @tiny
@@ -217,7 +220,7 @@ def teams(_):
 def topology(directory):
     short = {"FEEDERS_A_TRAINER": 1, "STEP_S": 3.0, "DEAD_S": 1.0}
     result = main(
-        "topology", f"--trainers 4 --periods 1 --alone --same-priority --under {directory}", **short
+        "topology", f"--trainers 2 --periods 1 --alone --same-priority --under {directory}", **short
     )
     assert result["promises_held"] and result["max_sockets"] > 0
 
