@@ -24,9 +24,9 @@ The ideal moves 2(n − 1)/n models of float32 through each link, each way, begi
 
 | Case | Share of a plain loop | `ideal_share` | `ratio_to_8` | Target |
 |---|---|---|---|---|
-| `thin_8` | 0.840 | 0.882 | 1 | A share of 0.84 |
+| `thin_8` | 0.842 | 0.884 | 1 | A share of 0.84 |
 | `thin_512_pause_10` | 0.548 | 0.579 | 0.652 | A share of 0.82 |
-| `thin_512_pause_2` | P2 | A share of 0.76 |
+| `thin_512_pause_2` | 0.534 | 0.564 | 0.634 | A share of 0.76 |
 | `percent_512_1m` | 0.836 | 0.836 | 0.885 | A ratio of 0.92 |
 
 A case of 512 nodes takes about 5 minutes of one core. `thin_512`, `percent_512_100m` and the two cases of 2,048 nodes have not been run.
