@@ -126,7 +126,7 @@ def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
         "reported_loss_error": reported_error("requeue"),
         "last_reported_loss_error": reported_error("requeue", "held_out_loss"),
         "unsaved_reported_loss_error": reported_error("unsaved"),
-        "jobs_promises_held": not any(ledger.audit() for ledger in ledgers.values()),
+        "jobs_promises_held": not any(ledger.audit() or ledger.unproven() for ledger in ledgers.values()),
         "jobs_rounds": {name: ledger.committed for name, ledger in ledgers.items()},
         "loss_by_third": thirds,
     }

@@ -77,7 +77,8 @@ def train_online(experiment: Experiment, directory: Path) -> tuple[Surrogate, di
         "overload": totals["offered"] / totals["used"],
         "load": totals["offered"] / float(taken.sum()),
         "stalled_share": 1 - statistics.mean(turns[: experiment.stalling]) / len(rounds),
-        "promises_held": not ledger.audit() and totals["offered"] == experiment.offered,
+        "promises_held": not (ledger.audit() or ledger.unproven())
+        and totals["offered"] == experiment.offered,
     }
 
 

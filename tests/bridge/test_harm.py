@@ -180,6 +180,14 @@ def test_a_writer_that_the_gate_does_not_protect_is_refused_and_goes_on(rig, how
     writer.close()
 
 
+def test_a_writer_that_the_gate_protects_needs_no_setting(rig):
+    writer = rig.writer()
+    run = rig.launch(rig.bridge(KINDS, may_block_writer=False))
+    writer.write()
+    writer.close()
+    assert rig.finish(run).totals()["used"]
+
+
 def test_a_bridge_that_is_given_a_file_says_that_it_waits_for_a_stream(rig):
     (rig.root / "data.h5").touch()
     bridge = rig.start(alone(rig, stream="data.h5"), stderr=subprocess.PIPE)

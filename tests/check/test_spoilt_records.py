@@ -199,6 +199,10 @@ def shift_versions(samples):
     return samples.drop_columns("version").append_column("version", shifted)
 
 
+def count_unread(reason):
+    return lambda r: final(r)["unrecorded"].append([*last_mesh(r)[:2], 10**6, 10**6, 1, reason])
+
+
 def mesh_put(r):
     return find(r, "put", lambda e: e["kind"] == "mesh" and e["kept"] and e["first"])
 
@@ -215,6 +219,8 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D2", "neither in the ledger", ledger_lacks(6)),
     ("D3", "nobody put", invent_a_put),
     ("D3", "nobody put", cut_short("rank-0.1")),
+    ("D4", "as no_feeder, with no cause", count_unread("no_feeder")),
+    ("D4", "as other_release, with no cause", count_unread("other_release")),
     ("D5", "did not happen", relabel("used", "dropped", "corrupt")),
     ("D5", "did not happen", relabel("used", "dropped", "fatal")),
     ("D5", "was scored", relabel("held_out", "dropped", "buffer_full", every=True)),

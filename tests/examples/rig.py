@@ -41,7 +41,7 @@ class Example:
         assert done.returncode == 0, done.stdout + done.stderr
         ledger = headrace.Ledger.open(self.directory)
         totals = ledger.totals()
-        assert (ledger.closed, ledger.audit()) == (True, [])
+        assert (ledger.closed, ledger.audit(), ledger.unproven()) == (True, [], [])
         assert (totals["in_flight"], totals["open"], totals["unaccounted"]) == (0, 0, 0)
         assert (self.directory / "prediction.png").read_bytes().startswith(b"\x89PNG")
         return json.loads((self.directory / "score.json").read_text()), ledger

@@ -50,7 +50,8 @@ class Checks:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
         checkers |= {"Held out": self.held_out, "Reuse": self.reuse, "Live counts": self.live_counts}
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
-        return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
+        complaints = [*self.ledger.audit(), *self.ledger.unproven()]  # no rank is frozen within a call
+        return found + [Broken("Audit", str(each)) for each in complaints[:3]]
 
     def p1(self) -> Iterator[str]:
         """The simulation is not blocked, and every drop is reported with its true reason."""

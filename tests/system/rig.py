@@ -81,7 +81,7 @@ class Rig:
     def check_whatever_happened(self, ledger):
         totals = ledger.totals()
         assert ledger.closed
-        assert ledger.audit() == []
+        assert (ledger.audit(), ledger.unproven()) == ([], [])  # no test freezes a rank
         assert (totals["in_flight"], totals["unaccounted"]) == (0, 0)
         assert [wrong for step in self.notes.read("step") for wrong in step.wrong] == []
         states, moves = defaultdict(set), defaultdict(list)

@@ -77,7 +77,7 @@ def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_datase
     by_step = headrace.Ledger.open(run).used_by_step()
     held_out = [step for step in range(2 * STEPS) if not by_step[step][0]]
     scored = {step for first, last in status["held_out_steps"] for step in range(first, last + 1)}
-    assert scored <= set(held_out) and min(scored) < STEPS and not status["held_out_missing"]
+    assert scored <= set(held_out) and min(scored) < STEPS <= max(scored) and not status["held_out_missing"]
     assert headrace.SavedSamples(run, held_out=True).steps == ((held_out[0], held_out[-1]),)
     assert (status["forgotten"], status["carry_over_errors"]) == ({}, [])
     assert status["copies"] == {"kept": 1, "independent": 1, "independent_at_most": 1}
