@@ -147,3 +147,26 @@ Its run now has `stock = "memory"`, which is the setting for training on all of 
 
 Our wrong guess for the put of no bytes was the load. Beside 8 busy loops on one core it still had 370 ms left when it began to copy, and beside 60 an opening cost at most 40 ms.
 We tried to give the runs with and without replays the same luck, to need fewer seeds. But their spread comes from the keep rate, which wanders differently from the third second on, and to pin it would hide what replays do to it.
+
+## A second reader's verdicts on the changes since 29413084
+
+The reader wrote none of them, and read every assertion that was changed or removed in the tests, the check and the mutants. Those not named here follow a changed interface, or are stricter.
+
+| Change | Verdict |
+|---|---|
+| A call that sleeps is "not shown" by the audit, and no violation | Right for the audit, which cannot tell it from a freeze. But every rig that asked only for an empty `audit()` had stopped noticing one. Those of the system tests, the examples, the simulator and the learning benchmark now ask for an empty `unproven()` too. The bridge's does not, as its tests freeze ranks. The check has B1. |
+| F8 lets `rolled_back` become `used`; F2, F3, F6 and F9 count a saved sample's new use | As strict. The judge derives that use from the trainers' own records, only after a retrain and a resume, and the ledger must name its version. F8 has no plant. |
+| H4, and means that leave out repeated batches | Stricter: the steps must be exact. A counted batch that is called a repeat spoils the number of samples. |
+| D4 and L3 with `no_feeder` | Sound, and D4 now has plants. It is still loose in time: any death of that node's feeder explains any count. |
+| `test_carry_over.py` no longer asked for a step of the second job in the last score | Weaker than need be. It asks again. |
+| The bridge's rig always sets `may_block_writer` | Only refusals were left to test the default. A test now reads a guarded writer without it. |
+| The histories' "old files stay" looks only inside the run's directory | It follows the product, whose promise is weaker: saves elsewhere stay until they are pruned. The guarantees now say so. |
+| Six tests of pauses have three nodes for two | They follow the product, whose promise is weaker. With a log of 16 and gradients of 20 ms, a pause of one of two stops the other after 0.54 s. At 29413084 it went on. The test of a second pause has two nodes again, with room in the log. |
+| Stagers that leave under a sample a step stand for stretches of 16 steps, and not 4 | Coarser, and still exact. It is the price of [a total that is not left to luck](true-chances.md). |
+| Gradients are refused from 1e34, and not 1e19 | As strict, at the new limit. |
+| The tests of attempts, holders, owners of saves and digests of validations are gone | So are those guesses. `test_parts.py`, `test_unread.py`, the test of `prune` and `test_validation.py` cover what replaced them. |
+| `test_interruptions.py`, `test_successor.py`, the chained and attached jobs, the GPU's digests | As strict or stricter. |
+
+Each script that left `tests/known` has an ordinary test, or a stated limit. That a frozen bridge stalls its simulation was missing from the guarantees in full, and is there now.
+
+The arguments in [undetectable-disks.md](undetectable-disks.md) and [undetectable-scripts.md](undetectable-scripts.md) hold, and admit that two cases are choices: a witness that wakes after eight terms, and a flag that changes late. The guarantees had called those invisible too.

@@ -145,8 +145,10 @@ def test_a_new_leader_does_not_make_a_version_of_the_first_few_that_answer():
     assert counted > 0.7 * 4 * 8
 
 
-def test_a_second_pause_in_a_row_of_one_of_three_holds_up_the_others_no_longer():
-    with story(compute_s=0.05, update_log_mb=1e-6, lost_after_s=30.0) as run:
+@pytest.mark.parametrize(("homes", "log_mb"), [((0, 1, 2), 1e-6), ((0, 1), 1.0)])
+def test_a_second_pause_in_a_row_holds_up_the_others_no_longer(homes, log_mb):
+    """Of two nodes, only for as long as the log has room."""
+    with story(homes=homes, compute_s=0.05, update_log_mb=log_mb, lost_after_s=30.0) as run:
         run.train(10)
         for _ in range(2):
             run.next(Begin, lambda begin: begin.base >= 0, sender="trainer-1")
