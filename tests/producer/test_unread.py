@@ -22,6 +22,14 @@ import os, signal, sys, time, numpy as np
 signal.signal(signal.SIGCHLD, lambda *_: os._exit(17))
 out = Producer(sys.argv[1], node="node")
 """
+IN_A_CHILD = """
+import multiprocessing, sys, numpy as np
+def simulate():
+    with Producer(sys.argv[1], node="node") as out:
+        out.put(0, x=np.ones(3))
+    open(sys.argv[1] + "/closed", "w")
+multiprocessing.get_context("fork").Process(target=simulate).start()
+"""
 
 
 def notes(world):
@@ -56,6 +64,14 @@ def test_the_exit_of_a_short_simulation_waits_for_that_feeder(world):
     rank = world.spawn_rank(
         OPEN + "out.put(0, x=np.ones(3)); out.close(); open(sys.argv[1] + '/closed', 'w')"
     )
+    world.until((world.directory / "closed").exists)
+    world.feeder()
+    world.until(lambda: world.keeper.counts["staged"] == 3)
+    assert rank.wait() == 0
+
+
+def test_so_does_that_of_a_forked_child_of_multiprocessing(world):
+    rank = world.spawn_rank(IN_A_CHILD)
     world.until((world.directory / "closed").exists)
     world.feeder()
     world.until(lambda: world.keeper.counts["staged"] == 3)

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 from headrace.core.handlers import raise_if_a_handlers, start_without_signals
@@ -77,6 +78,14 @@ def _await_at_exit() -> None:
     give_up_at = time.monotonic() + AT_EXIT_S
     while _unfinished and time.monotonic() < give_up_at:
         time.sleep(ERRAND_S)
+    _unfinished.clear()  # an exit may come here twice
+
+
+@cache
+def hold_exit_of(pid: int) -> None:
+    """Call it with this process's id. A child that `multiprocessing` forked runs no `atexit` handler."""
+    if util := sys.modules.get("multiprocessing.util"):
+        util.Finalize(None, _await_at_exit, exitpriority=-1)
 
 
 class UnreadNote:

@@ -21,7 +21,14 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
 from headrace.producer.budget import Stopwatch, work_done
-from headrace.producer.errands import ERRAND_S, UnreadNote, await_errands, start_errand, try_errand
+from headrace.producer.errands import (
+    ERRAND_S,
+    UnreadNote,
+    await_errands,
+    hold_exit_of,
+    start_errand,
+    try_errand,
+)
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
@@ -167,6 +174,7 @@ class Producer:
         self._last_serial = 0  # that it had published as it closed
         self._footprint = Footprint()
         _open_producers.add(self)
+        hold_exit_of(os.getpid())
         # Nothing else would show that a rank ran if it is not declared, and its node is never heard of.
         if not doorbell.ring() or 0 < opened.config.simulation.ranks <= rank:
             start_errand(partial(leave_note, opened, node, rank, self._rank.incarnation))
