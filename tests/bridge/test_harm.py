@@ -23,8 +23,8 @@ from headrace.bridge.stream import check_private
 from headrace.bridge.writer import FailureNote
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.joining import JOINING
-from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.transport import process_tree
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_changes import PLAIN
 from tests.bridge.test_skips import NEVER_WAIT, freeze

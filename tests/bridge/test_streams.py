@@ -141,6 +141,23 @@ def test_in_an_ensemble_a_stream_that_is_opened_again_may_be_another_members(rig
     assert code == 0 if same_member == "true" else code == 2 and "same_member" in bridge.stderr.read()
 
 
+@pytest.mark.parametrize("script", ["{}; true", "trap '' TERM; {}; true", "setsid --wait {}; true"])
+def test_a_writer_that_is_refused_is_ended_with_the_shell_round_it(rig, script):
+    """Else it would wait for its reader for ever, and hold the bridge's output open."""
+    writer = [
+        sys.executable,
+        "-m",
+        "tests.bridge.adios_writer",
+        str(rig.root / "stream"),
+        json.dumps(LOOPBACK),
+    ]
+    shell = ["sh", "-c", script.format(shlex.join(writer))]
+    command = [*alone(rig), "--writer", shlex.join(["env", "-u", "LD_PRELOAD", *shell])]
+    bridge = rig.start(command, stderr=subprocess.PIPE)
+    _, said = bridge.communicate(timeout=PATIENCE_S)  # until the writer too has closed its output
+    assert bridge.returncode == 2 and "Anybody can stall the writer" in said
+
+
 @pytest.fixture
 def bridges(tmp_path):
     first, other = (WriterNews([tmp_path / "note"], 600, lambda: "", shares_stream=True) for _ in range(2))

@@ -18,9 +18,12 @@ from headrace.core.errors import HeadraceError
 from headrace.core.settings.privacy import OPEN_TO_OTHERS
 from headrace.core.settings.run import Run
 from headrace.ring.layout import START_VARIABLE
+from headrace.transport import process_tree
 from headrace.transport.gate import guarded_environment
 
 log = logging.getLogger(__name__)
+
+GRACE_S = 5.0  # for a writer that is told to end. Inside ADIOS2, its Python handlers never run.
 
 
 class FailureNote:
@@ -56,10 +59,13 @@ class StreamWriter:
     def __init__(self, command: str, news: WriterNews, run: Run) -> None:
         """Starts it, behind the gate and under a umask that keep other users from its stream."""
         self._command, self._news = command, news
+        self._mark = process_tree.new_mark()
         news.tell()
         try:
             self._process = subprocess.Popen(
-                shlex.split(command), env=guarded_environment(run), umask=OPEN_TO_OTHERS
+                shlex.split(command),
+                env=guarded_environment(run) | {self._mark: "writer"},
+                umask=OPEN_TO_OTHERS,
             )
         except (OSError, ValueError, IndexError) as error:
             raise HeadraceError(f"Cannot start {command!r} ({error}): correct --writer.") from None
@@ -78,7 +84,18 @@ class StreamWriter:
         One that no bridge has joined may wait for its readers for ever, so it is ended.
         """
         if not was_joined:
-            self._process.terminate()
+            self._end()
         elif self._process.poll() is None:
             log.warning("The writer goes on without this bridge, which exits when the writer does.")
         self._process.wait()
+
+    def _end(self) -> None:
+        """With all that it has started, since the command may be only a shell round the simulation."""
+        leader = self._process.pid if self._process.poll() is None else None
+        process_tree.terminate(told := process_tree.trees_of([leader], self._mark))
+        give_up_at = time.monotonic() + GRACE_S
+        while process_tree.marked_commands(self._mark) and time.monotonic() < give_up_at:
+            time.sleep(GRACE_S / 100)
+        process_tree.kill(told)
+        process_tree.kill_trees([], self._mark)
+        self._process.kill()  # even if /proc cannot be read

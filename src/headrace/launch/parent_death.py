@@ -35,7 +35,7 @@ def become(launcher: int, command: list[str]) -> None:
 
 def guard(launcher: int) -> None:
     """The first line of input is the launcher's mark. Each other adds a group or, if negative, removes it."""
-    sys.path.append(os.path.dirname(__file__))
+    sys.path.append(os.path.join(os.path.dirname(os.path.dirname(__file__)), "transport"))
     process_tree, mark = importlib.import_module("process_tree"), ""
     groups: set[int] = set()
     partial = b""

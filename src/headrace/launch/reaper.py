@@ -24,7 +24,6 @@ from headrace.core.settings.config import SimulationSettings
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer
-from headrace.launch.process_tree import ProcessStat
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.fold import Summary
 from headrace.ledger.ledger import Ledger
@@ -32,6 +31,7 @@ from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source, await_keepers
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.ring.notes import all_notes
+from headrace.transport.process_tree import ProcessStat
 
 log = logging.getLogger(__name__)
 

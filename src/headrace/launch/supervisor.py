@@ -26,7 +26,8 @@ from typing import NamedTuple
 from headrace.client.exits import JOINED_VARIABLE
 from headrace.core.errors import INCOMPLETE
 from headrace.core.stored.records import Phase
-from headrace.launch import parent_death, process_tree
+from headrace.launch import parent_death
+from headrace.transport import process_tree
 
 log = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-JOINING = b"sst-joining"  # launch/process_tree.py, which can import nothing of ours, has it too
+JOINING = b"sst-joining"  # transport/process_tree.py, which imports nothing of ours, has it too
 ENDS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_NAME, PR_GET_NAME = 1, 2, 15, 16
 

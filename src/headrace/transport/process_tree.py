@@ -4,7 +4,7 @@ A process group is not enough to go by: `timeout`, `setsid` and mpirun each make
 parents, since a process that detaches itself is adopted by init. So each command also has a *mark*, a
 variable that all its descendants inherit. It is named after the launcher, so that launchers may be nested.
 
-parent_death.py imports this file with no site packages, so it must need none.
+launch/parent_death.py imports this file with no site packages, so it must need none.
 """
 
 import contextlib
@@ -69,6 +69,12 @@ def kill(processes: Iterable[ProcessStat]) -> None:
         with contextlib.suppress(ProcessLookupError, PermissionError):
             for number in (signal.SIGTERM, signal.SIGCONT) if process.is_joining else (signal.SIGKILL,):
                 os.kill(process.pid, number)
+
+
+def terminate(processes: Iterable[ProcessStat]) -> None:
+    for process in _still_there(processes):
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(process.pid, signal.SIGTERM)
 
 
 def joining(processes: Iterable[ProcessStat]) -> list[ProcessStat]:
