@@ -393,7 +393,7 @@ void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box>
     // Local blocks have no place in an array, so their part must tell them from the step's others.
     bool is_by_io = frame.settings.repeated_step == Repeat::by_io;
     const int64_t part = is_by_io ? static_cast<int64_t>(std::hash<std::string>()(frame.io.Name()) >> 1) : parts;
-    const int64_t first_row = local_rows;
+    const int64_t first_row = is_by_io ? 0 : local_rows; // a block that has moved has no target
     for (Box &box : boxes) {
         bool is_local = box.local_axis >= 0;
         if (is_local) box.origin[static_cast<size_t>(box.local_axis)] += first_row;

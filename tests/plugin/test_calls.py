@@ -200,9 +200,10 @@ def pairs_of(rig, told, outputs):
         ("part", "a0 b1 c2 d12 e3 f13", [(0, 1), (1, 2), (2, 3), (12, 13)]),
         ("by_io", "a0 b10 a1 b11 a21 b31 a22 b32", [(0, 1), (10, 11), (21, 22), (31, 32)]),
         ("attempt", "a0 b1 c21 d22", [(0, 1), (21, 22)]),
-        ("by_io", "a0 b10 b11 b12", [(11, 12)]),
+        ("by_io", "a0 b10 b11 b12", [(10, 11), (11, 12)]),
+        ("by_io", "a0 b10 b11 a1 a2 b12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
         ("by_io", "a0 a1 b11 a2 b12", [(0, 1), (1, 2), (11, 12)]),
-        ("by_io", "a0 a1 b12 a2 b13 a3", [(0, 1), (2, 3), (12, 13)]),
+        ("by_io", "a0 a1 b12 a2 b13 a3", [(0, 1), (1, 2), (2, 3), (12, 13)]),
     ],
 )
 def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, told, outputs, pairs):
