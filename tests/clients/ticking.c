@@ -6,8 +6,16 @@
 #include <time.h>
 #include <unistd.h>
 
+static _Thread_local long ns = 1000000000;
+
+#if !TICK_NS /* a clock that stands still must move in a sleep, or no wait would end */
+int nanosleep(const struct timespec *wanted, struct timespec *left) {
+    ns += wanted->tv_sec * 1000000000 + wanted->tv_nsec;
+    return (int)syscall(SYS_nanosleep, wanted, left);
+}
+#endif
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
-    static _Thread_local long ns = 1000000000;
     ns += clock == CLOCK_MONOTONIC ? TICK_NS : 0;
     *now = (struct timespec){ns / 1000000000, ns % 1000000000};
     return 0;

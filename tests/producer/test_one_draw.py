@@ -26,14 +26,32 @@ def ids(box):
     return {"id": np.arange(4) + 4 * box}
 
 
-@pytest.fixture(scope="module")
-def ticking_library(tmp_path_factory):
+def build_ticking(tmp_path_factory, tick_s):
     need("cc")
     library, c = tmp_path_factory.mktemp("ticking") / "libticking.so", ROOT / "clients/c"
-    options = f"-shared -fPIC -Wl,-Bsymbolic -D_GNU_SOURCE -DXXH_INLINE_ALL -DTICK_NS={TICK_S * 1e9:.0f}"
+    options = f"-shared -fPIC -Wl,-Bsymbolic -D_GNU_SOURCE -DXXH_INLINE_ALL -DTICK_NS={tick_s * 1e9:.0f}"
     sources = *c.glob("src/*.c"), ROOT / "tests/clients/ticking.c"
     run("cc", *options.split(), f"-I{c}/include", *sources, "-o", library, "-lcrypto", "-lm")
     return library
+
+
+@pytest.fixture(scope="module")
+def ticking_library(tmp_path_factory):
+    return build_ticking(tmp_path_factory, TICK_S)
+
+
+@pytest.fixture(scope="module")
+def timeless_library(tmp_path_factory):
+    return build_ticking(tmp_path_factory, 0)
+
+
+@pytest.fixture
+def timeless_rank(tmp_path, client, request, monkeypatch):
+    """No put of it takes any time, so only the ring's records thin a step, however slow the machine is."""
+    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
+    world = World(tmp_path, library=request.getfixturevalue("timeless_library") if client == "c" else None)
+    yield drained(world)
+    world.close()
 
 
 @pytest.fixture
@@ -95,9 +113,8 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, se
 
 
 @pytest.mark.parametrize("ions_at", [0, 4500])
-def test_a_crowded_mesh_costs_no_pair_of_particles_and_tells_its_odds(make_world, monkeypatch, ions_at):
-    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
-    out, drain = drained(make_world())
+def test_a_crowded_mesh_costs_no_pair_of_particles_and_tells_its_odds(timeless_rank, ions_at):
+    out, drain = timeless_rank
     out.declare("mesh", **TILES)
     out.declare("ions", **BY_ID)
     puts = [("mesh", box, LIGHT) for box in range(4500)]
@@ -109,9 +126,8 @@ def test_a_crowded_mesh_costs_no_pair_of_particles_and_tells_its_odds(make_world
     )
 
 
-def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(make_world, monkeypatch):
-    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
-    out, drain = drained(make_world())
+def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(timeless_rank):
+    out, drain = timeless_rank
     out.declare("mesh", **TILES)
     for kind in "ions", "electrons":
         out.declare(kind, **BY_ID)
