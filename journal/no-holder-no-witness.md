@@ -51,3 +51,17 @@ The plan was to delete the rule that idle time in plain copying is a freeze, too
 A rank that never met a feeder did not know which opening of the run it belonged to, so the feeder compared its note's age with the resume's. A clock that stood still made an old note young.
 The leader now writes the opening's number in `logs/opening` at a resume, and the rank copies it into its note. On a node that does not share that directory the number is unknown, and after a resume the ending does not count: the run waits for that rank, and `status` says so.
 Marking the old notes at the resume was the other way. It would have failed the wrong way on such a node, by ending the new stream.
+
+## Tried from the documents
+
+Ranks in Python, C and Fortran logged their receipts, and the ledger's counts were held against those logs.
+
+| Tried | Result |
+|---|---|
+| Simulations of 1 s and 12 s whose feeder starts 2 s late by hand, also with a run directory that is read-only or takes 700 ms a call; and 12 s late under `headrace run` | Nothing was lost, but in the case below. The longest step took 392 ms. |
+| A feeder that comes after the end, after a kill, or after a resume, or that is killed while it is paused | Every put was counted, as `no_feeder`. |
+| A rank that is killed before a slow directory takes its note, or whose node never has a feeder again | An open range, as documented |
+| Nine ranks, about half of them killed, under a feeder that is paused or killed every few seconds; 8 seeds | No put was counted twice, and each that was in no count lay in an open range. |
+
+**A forked child of `multiprocessing` did not wait for its late feeder,** and lost all of its 234 samples as `no_feeder`. Such a child runs no `atexit` handler, so the wait is now among `multiprocessing`'s finalizers too.
+A `Pool` that terminates its workers still kills the wait with them.

@@ -44,3 +44,21 @@ An attempt now ends for all kinds of the process, since a rank may have nothing 
 
 A launcher does not fail for the plugin's `unknown`, since it has that program's status. It still does for a bridge's, which it knows by its `Relayed` rows.
 **Left:** `status` has no state for a member whose end is unknown, and counts it as failed, though `Ledger.members` has one. A writer that changes its member within one stream shows a bridge nothing.
+
+## Tried from the documents
+
+Each put had values that named its attempt, and what a trainer got was held against those and against the ledger.
+
+| Tried | Result |
+|---|---|
+| `part` in Python, C and Fortran side by side, with 15% of attempts done again, many broken off, and 5% rewinds. With windows, parts in any order, held-out steps, ensembles, an attached run, shedding, 5,000 puts a step and killed feeders. | No false pair or wrong halo, and no sound pair called `no_target` |
+| Each `repeated_step` with one or two IOs, global or local blocks, and one file or one a step; `members_finish`; `_exit` | Right, but for one loss: see below |
+| WarpX 26.10 from conda-forge with the guide's parameters; with pairs, two diagnostics or a restart; and through the bridge | The electric field and the electrons' momenta equal those of its own BP5 files, bit for bit. |
+| The last release's examples of the plugin, the bridge and Fortran | Each is refused as the changelog says. |
+
+- **`by_io` lost the pairs of local blocks whenever the IOs changed their order:** 36 of 72. A block's position counted on from the step's earlier IOs, and a block that has moved has no target. Now it counts within its own IO.
+- **A bridge that refused its writer signalled only the command's own process.** A simulation inside `sh -c` waited for its reader for ever. The bridge now finds the whole tree, as launchers do.
+  A process group of its own would have been shorter, but Ctrl-C would then miss the writer, and `mpirun` makes other groups.
+- **The test of a crowded mesh that failed once under the sanitizers** stopped only Python's clock. With a deadline of 60 ms, C's twin lost the same step's particles as a slow core would make it. Both clocks now stand still.
+
+**Left:** the step before a repeated one keeps the first attempt as its target. If that broke off, the particles of its missing parts are not `@matched`.
