@@ -59,6 +59,7 @@ Ranks in Python, C and Fortran logged their receipts, and the ledger's counts we
 | Tried | Result |
 |---|---|
 | Simulations of 1 s and 12 s whose feeder starts 2 s late by hand, also with a run directory that is read-only or takes 700 ms a call; and 12 s late under `headrace run` | Nothing was lost, but in the case below. The longest step took 392 ms. |
+| Simulations of 1 s under a real Slurm, alone and as an ensemble; one through the plugin, whose feeder starts 1.5 s late | Nothing was lost. |
 | A feeder that comes after the end, after a kill, or after a resume, or that is killed while it is paused | Every put was counted, as `no_feeder`. |
 | A rank that is killed before a slow directory takes its note, or whose node never has a feeder again | An open range, as documented |
 | Nine ranks, about half of them killed, under a feeder that is paused or killed every few seconds; 8 seeds | No put was counted twice, and each that was in no count lay in an open range. |
