@@ -300,7 +300,7 @@ def play(c: Cluster) -> None:
     if mix["calm"]:
         end = now() + (60 if mix["members"] else mix["seconds"] / 2)
         _stranger(c)
-        until(lambda: mix["members"] and all(rank.job["turn"] == 2 for rank in c.ranks), end - now())
+        until(lambda: mix["members"] and not any(map(c.has_successor, c.ranks)), end - now())
         if not mix["light"]:
             until(lambda: c.seen.fresh_between(0, now()) >= BIAS_SAMPLES, 300, 1)
     else:

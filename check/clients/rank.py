@@ -173,7 +173,7 @@ class Rank:
 
     def run(self) -> None:
         episodes = racing = 0
-        steps = self.mix["member_steps"] if self.mix["members"] else None
+        steps = self.job["steps"]
         while True:
             order = self.orders.take()
             with contextlib.suppress(KeyboardInterrupt):

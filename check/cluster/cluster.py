@@ -213,10 +213,15 @@ class Cluster:
         job = self._job(role) | {
             "number": role.job["slot"] + role.job["turn"] * len(self.ranks),
             "step": 0 if self.mix["members"] else step,
+            "steps": self.mix["member_steps"] if self.has_successor(role) else None,
             "library": self._library if role.job["slot"] in self.mix["c_ranks"] else "",
             "die_after": role.job.pop("die_after", None),
         }
         return [sys.executable, "-m", "check.clients.rank", json.dumps(job)]
+
+    def has_successor(self, rank: Role) -> bool:
+        """An ensemble's last members run until they are told to end, or the run would close amid faults."""
+        return bool((rank.job["turn"] + 2) * len(self.ranks) <= 2 * self.mix["members"])
 
     def _supervise(self) -> None:
         while self.running:
@@ -237,8 +242,8 @@ class Cluster:
         self.record("exit", life=role.life, node=role.node, code=code, struck=role.struck, last=lines[-1:])
         role.process, role.due = None, now() + self.random.uniform(0.1, 1.5)
         if role.kind == "rank" and code == 0 and self.mix["members"]:
-            role.job["turn"] += 1
-            role.due = now() if (role.job["turn"] + 1) * len(self.ranks) <= 2 * self.mix["members"] else None
+            role.job["turn"] += self.has_successor(role)
+            role.due = now()
         elif code == 0 and (self.ending or not (role in self.services or role.returns)):
             role.due = None
         if self.ending and role.kind == "rank":

@@ -5,7 +5,7 @@ from collections import defaultdict
 from itertools import combinations
 
 from check.clients.data import PAIRED, target_steps
-from check.judge.evidence import UNKNOWN, Evidence
+from check.judge.evidence import UNKNOWN, Evidence, samples_of
 
 FOR_TRAINING = ("used", "buffer_full", "thinned", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
@@ -101,21 +101,22 @@ def _expired(ev: Evidence) -> tuple[set[int], set[int]]:
 
 
 def _share(ev: Evidence) -> None:
-    """A step that was shed whole before it reached a stager shows neither side."""
+    """A step shows neither side if it was shed whole before a stager had it, or lost with one unread."""
     training = ev.mix["settings"]["training"]
     held = {step for _, step in ev.held_out_steps}
     for_training = {key[2] for key, fate in ev.fates.items() if (fate.reason or fate.state) in FOR_TRAINING}
     lost = {k[2] for k, f in ev.fates.items() if f.reason == "lost" and (f.process or "").startswith("t")}
     expired, expired_in_stagers = _expired(ev)
     for_training |= expired_in_stagers
+    for_training |= {key[2] for e in (*ev.events["took"], *ev.gradients.values()) for key in samples_of(e)}
     shown = held | for_training | lost | expired
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
-    sides = held, (for_training | lost) - held
+    sides = held, for_training - held
     ours, others = ({step // training["held_out_steps"] for step in side} for side in sides)
-    # The record of a held-out sample may die with its stager, so a lost one does not split a stretch.
-    split = ours & {step // training["held_out_steps"] for step in for_training - held}
+    split = ours & others
     ev.check("H5", not split, f"only a part of the stretches {sorted(split)[:5]} is held out")
-    stretches = max(ours | others) + 1  # one that no step shows may be on either side
+    # One that shows no side may be on either. The record of a held-out sample may die with its stager.
+    stretches = max(held | for_training | lost) // training["held_out_steps"] + 1
     slack = 1.25 + 0.75 * math.log10(stretches)  # the most that an even draw is off: journal/one-check.md
     fair = len(ours) - slack <= training["held_out_share"] * stretches <= stretches - len(others) + slack
     if len({key[:3:2] for key in ev.puts}) > 1500:

@@ -6,13 +6,14 @@ from functools import cached_property
 
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
-from check.judge.evidence import UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
+from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
+from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
 
 FATAL_DEATHS = 3
 UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
-STALE_S, LONGEST_FAULT_S = 10, 80
+NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
 
 
@@ -38,11 +39,6 @@ def judge(ev: Evidence) -> None:
         ev.check("R8", len(ranks) == ev.mix["ranks"], f"after the faults only ranks {ranks} were trained on")
 
 
-def _is_near(times: list[float], put: Event) -> bool:
-    """Whether one came just before the put, or while a fault may have kept that in its ring."""
-    return bisect(times, put["t"] - STALE_S) < bisect(times, put["t"] + LONGEST_FAULT_S)
-
-
 class Causes:
     """What the records say could have cost a sample its use."""
 
@@ -50,13 +46,8 @@ class Causes:
         self.ev = ev
         self.odd = {(key, g["odd"]) for g in ev.gradients.values() if g["odd"] for key in samples_of(g)}
         self.cramped = {put["rank"] for put in ev.puts.values() if CRAMPED & set(put["dropped"])}
-        self.last_blow = {
-            node: e["t"] for e in sorted(ev.blows, key=lambda e: e["t"]) for node in (*e["nodes"], "unknown")
-        }
-        starts = [e for e in ev.events["spawn"] if not e["life"].startswith(("rank", "follower"))]
-        self.struck_at = sorted(
-            e["t"] for e in ev.blows + ev.events["order"] + ev.events["attached"] + starts
-        )
+        self.outages = outages(ev)
+        self.blows = [each for each in self.outages if each.kind != "trainer" and not each.is_absence]
         self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key
@@ -64,11 +55,9 @@ class Causes:
             if c not in ev.tally and ev.outcomes.get(c, {"status": "applied"})["status"] == "applied"
             for key in fresh_of(g)
         }
-        rough = [e["t"] for e in ev.events["ending"] if e["stop"]]
-        rough += [e["t"] for e in ev.events["fault"] if "closing" in e["name"]]
-        self.cut_short_until = max(
-            (end + 15 for began, end in ev.closings if any(began <= t <= end for t in rough)), default=0
-        )
+        self.rough_closings = rough_closings(ev)
+        self.cut_short_until = max((end + 15 for _, end in self.rough_closings), default=0)
+        self._upsets: dict[str, list[tuple[float, float]]] = {}
 
     @cached_property
     def deaths(self) -> Counter[Sample]:
@@ -113,11 +102,9 @@ class Causes:
                 true = fate.version == ev.used[key] or (fate.version is None and ev.mix["shrink"])
                 ev.check("F3", true, "{} was used in {}, not {}", key, ev.used[key], fate.version)
         elif fate.reason in ("lost", "link_lost"):
-            node = (fate.process or "").split(" ")[0].split("-")[-1] if fate.reason == "lost" else "unknown"
-            hit = self.last_blow.get(node, 0) > (put["t"] - 6 if put else 0)
             ev.check(
                 "F7",
-                fate.process and hit,
+                fate.process and self._was_hit(fate, put),
                 "{} is {} with {}, which nothing had hit",
                 key,
                 fate.reason,
@@ -128,6 +115,42 @@ class Causes:
             ev.check("D6", true, "{} is dropped as {}, which is not true of its targets", key, fate.reason)
         elif fate.state == "dropped":
             ev.check("D5", self._happened(key, put, fate.reason), "{} is {}, which did not happen", key, fate)
+
+    def _near(self, put: Event, some: list[Outage]) -> list[Outage]:
+        """Those that could bear on this put. A feeder on another node never has it."""
+        own = self.ev.node_of[put["by"]]
+        return [each for each in some if each.node == own or not each.node.startswith("s")]
+
+    def _was_hit(self, fate: Fate, put: Event | None) -> bool:
+        """A stager may hold a sample for any time. A feeder sends it soon, unless a fault prevents that."""
+        blows, since, until = self.blows, 0.0, NEVER
+        if put:
+            blows, since = self._near(put, blows), put["t"] - NOTICED_S
+            until = put["t"] + (LONGEST_FAULT_S if self._was_upset(put) else AFTERMATH_S)
+        cut_short = any(began < until and since < end for began, end in self.rough_closings)
+        if fate.reason == "link_lost":
+            return cut_short or any(each.overlaps(since, until) for each in blows)
+        node = (fate.process or "").split(" ")[0].split("-")[-1]
+        if put and cut_short and node == self.ev.node_of[put["by"]]:
+            return True
+        return any(each.overlaps(since, NEVER) for each in blows if each.node == node)
+
+    def _was_upset(self, put: Event) -> bool:
+        """Whether this run was starting or ending about then, or it or the put's feeder had a fault."""
+        ev = self.ev
+        if (node := ev.node_of[put["by"]]) not in self._upsets:
+            joining = zip(ev.events["attaching"], ev.of("cluster", "attached"), strict=False)
+            self._upsets[node] = [
+                *((each.began, each.ended) for each in self._near(put, self.outages)),
+                *((e["t"], e["t"] + e.get("seconds", 0)) for e in ev.events["order"]),
+                *((asked["t"], done["t"]) for asked, done in joining),
+                *ev.closings,
+            ]
+        return any(began - AFTERMATH_S < put["t"] < end + AFTERMATH_S for began, end in self._upsets[node])
+
+    def _was_shedding(self, put: Event) -> bool:
+        times = self.shedding_at
+        return bisect(times, put["t"] - AFTERMATH_S) < bisect(times, put["t"] + AFTERMATH_S)
 
     def _lacked_a_target(self, put: Event, reason: str) -> bool:
         later, cramped = self.ev.targets_of(put), put["rank"] in self.cramped
@@ -152,9 +175,9 @@ class Causes:
             case "too_old":
                 return "max_age_s" in self.ev.mix["settings"].get("drops", {})
             case "keep_rate" if put and self.ev.mix["attached"]:
-                return _is_near(self.shedding_at, put) or _is_near(self.struck_at, put)
+                return self._was_shedding(put) or self._was_upset(put)
             case "lagged" if put and self.ev.mix["attached"]:
-                return _is_near(self.struck_at, put)
+                return self._was_upset(put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own
