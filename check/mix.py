@@ -162,6 +162,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "burst": 0,
+        "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process
     }

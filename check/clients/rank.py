@@ -148,6 +148,7 @@ class Rank:
             ),
             mark=np.tile(data.MARK, (n, 1)),
             pad=data.padding(self.salt, self.step, index, self.mix["pad_kb"]),
+            **({"own": np.zeros((n, 1 + self.job["slot"]))} if self.mix["shapes"] else {}),
         )
 
     def put_wrongly(self) -> None:

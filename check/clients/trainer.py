@@ -151,9 +151,8 @@ class Training:
     def evaluate(self, batch: Any) -> float:
         loss = random.random()
         self.model.drift += 1000
-        self.record(
-            "score", v=self.trainer.version, samples=self.listed(batch), loss=loss, repeat=batch.is_repeat
-        )
+        told = {"loss": loss, "repeat": batch.is_repeat, "size": self.job["batch"]}
+        self.record("score", v=self.trainer.version, samples=self.listed(batch), **told)
         return loss
 
     def obey(self, order: Event) -> None:

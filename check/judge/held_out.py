@@ -2,15 +2,19 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import chain, islice, product
 
 from check.clients.data import PAIRED, target_steps
-from check.judge.evidence import UNKNOWN, Evidence, samples_of
+from check.judge.evidence import UNKNOWN, Evidence, process_of, samples_of
 from check.records import Event
 
 FOR_TRAINING = ("used", "buffer_full", "thinned", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 MOST_TRIES = 1 << 17  # choices of the batches that a loss may be from
+MOST_BATCHES = 8  # that one trainer's draw stands for, as checkpoints are compared on new samples
+FEWEST_SHORT = 8  # batches, from which to tell how they are weighted
+ROUNDING = 1e-5
 MOST_RANGES = 256  # of steps. A score with more joins the nearest.
 
 
@@ -19,6 +23,8 @@ def judge(ev: Evidence) -> None:
         return
     _kept_apart(ev)
     _losses(ev)
+    if ev.mix["shapes"]:
+        _rare_shapes(ev)
     for key in ev.scored:  # the record of a held-out sample may die with its stager
         fate = ev.fates.get(key, UNKNOWN)
         true = fate.state in ("held_out", "open") or fate.reason in ("lost", "link_lost")
@@ -73,21 +79,27 @@ def _kept_apart(ev: Evidence) -> None:
         )
 
 
+def _scores(ev: Evidence) -> dict[int, dict[str, list[Event]]]:
+    """The batches that may count in a loss, by version and trainer."""
+    scores: dict[int, dict[str, list[Event]]] = defaultdict(lambda: defaultdict(list))
+    for e in ev.events["score"]:
+        if not e["repeat"]:
+            scores[e["v"]][e["by"]].append(e)
+    return scores
+
+
 def _losses(ev: Evidence) -> None:
     """A score may be lost on its way, so a loss is the mean of what some of its version's trainers scored.
 
     One batch of a trainer's may not count: the trial of a sample, or a teammate's rows where it had none.
     """
-    scores: dict[int, dict[str, list[Event]]] = defaultdict(lambda: defaultdict(list))
-    for e in ev.events["score"]:
-        if not e["repeat"]:
-            scores[e["v"]][e["by"]].append(e)
+    scores = _scores(ev)
     known = {key[:4] for key in chain(ev.puts, ev.fates)}  # a rank may die before it has noted its last put
     for v, loss, samples, _, steps, missing in ev.final["scores"]:
         whole = [[own, []] for own in scores[v].values()]
         but_one = [[own, [], *(own[:at] + own[at + 1 :] for at in range(len(own)))] for own, _ in whole]
         choices = islice(chain(product(*whole), product(*but_one)), MOST_TRIES)
-        true = any(_is_from([*chain(*choice)], loss, samples, steps) for choice in choices)
+        true = any(_is_from(ev, [*filter(None, choice)], loss, samples, steps) for choice in choices)
         given = [[(len(e["samples"]), e["loss"]) for e in own] for own, _ in whole]
         ev.check(
             "H4", true, f"version {v}'s held-out loss is {loss} on {samples} of steps {steps}, from {given}"
@@ -104,14 +116,54 @@ def _losses(ev: Evidence) -> None:
         ev.check("H6", ev.final["scores"], f"none of {len(ev.listed)} versions has a held-out loss")
 
 
-def _is_from(batches: list[Event], loss: float, samples: int, steps: list[list[int]]) -> bool:
-    if sum(len(e["samples"]) for e in batches) != samples:
+def _is_from(
+    ev: Evidence, draws: list[list[Event]], loss: float, samples: int, steps: list[list[int]]
+) -> bool:
+    """`draws` has each trainer's batches."""
+    batches, counts = [*chain(*draws)], [*map(_count, draws)]
+    if sum(counts) != samples:
         return False
-    mean = sum(len(e["samples"]) * e["loss"] for e in batches) / samples
     scored = {sample[2] for e in batches for sample in e["samples"]}
     named = {step for first, last in steps for step in range(first, last + 1)}
     is_named = scored == named or (scored < named and len(steps) == MOST_RANGES)
-    return is_named and math.isclose(mean, loss, rel_tol=1e-5)
+    weights = [
+        (n, max(n, MOST_BATCHES * own[0]["size"])) if ev.mix["shapes"] else (n,)
+        for n, own in zip(counts, draws, strict=True)
+    ]
+    means = [_mean(draws, each) for each in product(*weights)]
+    return is_named and min(means) * (1 - ROUNDING) <= loss <= max(means) * (1 + ROUNDING)
+
+
+def _count(batches: list[Event]) -> int:
+    return sum(len(e["samples"]) for e in batches)
+
+
+def _mean(draws: list[list[Event]], weights: Sequence[int]) -> float:
+    means = (sum(len(e["samples"]) * e["loss"] for e in own) / _count(own) for own in draws)
+    return float(sum(weight * mean for weight, mean in zip(weights, means, strict=True)) / sum(weights))
+
+
+def _rare_shapes(ev: Evidence) -> None:
+    """A batch that a rare shape cannot fill counts as a whole one. `_losses` could only bound its weight.
+
+    A whole batch from the same stager shows that it had enough samples. But a batch may also be short because
+    its trainer was slow just then, or stand for several, so only most of these losses must be exact.
+    """
+    scores, exact = _scores(ev), []
+    for v, loss, samples, *_ in ev.final["scores"]:
+        draws = list(scores[v].values())
+        short = {ev.node_of[process_of(own[0]["by"])] for own in draws if _count(own) < own[0]["size"]}
+        whole = {ev.node_of[process_of(own[0]["by"])] for own in draws if _count(own) == own[0]["size"]}
+        if short and short <= whole and sum(map(_count, draws)) == samples:
+            weights = [max(_count(own), own[0]["size"]) for own in draws]
+            exact.append(math.isclose(_mean(draws, weights), loss, rel_tol=ROUNDING))
+    ev.figures["short_batches"] = {"seen": len(exact), "counted_as_whole": sum(exact)}
+    if len(exact) >= FEWEST_SHORT:
+        ev.check(
+            "H4",
+            2 * sum(exact) > len(exact),
+            f"a rare shape's short batch counted as a whole one in only {sum(exact)} of {len(exact)} losses",
+        )
 
 
 def _expired(ev: Evidence) -> tuple[set[int], set[int]]:

@@ -23,3 +23,18 @@ def test_an_expired_step_splits_a_held_out_stretch_only_if_it_had_reached_a_stag
     mix = {"attached": 0, "settings": {"training": {"held_out_steps": 2, "held_out_share": 0.5}}}
     held_out._share(ev := Evidence(Record(mix, {"rank-0.1": rank}, {"final": final})))
     assert ev.found["H5"] == ["only a part of the stretches [0] is held out"] * is_staged
+
+
+@pytest.mark.parametrize("was_taken", [False, True])
+def test_a_stretch_that_was_lost_with_a_stager_is_for_training_only_if_a_trainer_took_some(was_taken):
+    """Of 20 steps, 10 should be held out. Four are, and six were lost."""
+    fates = [["held_out"]] * 4 + [["dropped", "lost", None, "t0"]] * 6 + [["used"]] * 10
+    final = {
+        "closed": True,
+        "export": {"tally": [[1, 1.0]]},
+        "fates": [[[0, 7, step, "rows", 1], [[fate, [0]]]] for step, fate in enumerate(fates)],
+    }
+    took = [{"e": "took", "t": 1, "samples": [[0, 7, step, "rows", 0] for step in range(4, 10)]}] * was_taken
+    mix = {"attached": 0, "settings": {"training": {"held_out_steps": 1, "held_out_share": 0.5}}}
+    held_out._share(ev := Evidence(Record(mix, {"trainer-0.1": took}, {"final": final})))
+    assert len(ev.found["H5"]) == was_taken

@@ -120,6 +120,13 @@ def ledger_lacks(samples):
     return plant
 
 
+def open_a_range(r):
+    """The rank had been running for long, and its feeder since before that."""
+    final(r)["open"].append(last_mesh(r)[:3])
+    for e in events(r, "spawn"):
+        e["t"] -= 60 * e["life"].startswith("feeder")
+
+
 def invent_a_put(r):
     final(r)["fates"].append([[0, 1, 10**6, "rows", 1], [[["dropped", "keep_rate", None, None], [0]]]])
 
@@ -213,6 +220,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D1", "a wrong receipt", change(lambda r: mesh_put(r)["says"], 1, 0)),
     ("D2", "neither in the ledger", forget_a_rank),
     ("D2", "neither in the ledger", ledger_lacks(6)),
+    ("D2", "its feeder was well", open_a_range),
     ("D3", "nobody put", invent_a_put),
     ("D3", "nobody put", cut_short("rank-0.1")),
     ("D5", "did not happen", relabel("used", "dropped", "corrupt")),
@@ -237,6 +245,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("F5", "was fresh in 2", change(lambda r: sample(r, False), 5, True)),
     ("F6", "was replayed", change(lambda r: sample(r, True), 5, False)),
     ("F7", "with None", relabel("used", "dropped", "lost", None, None)),
+    ("F7", "nothing had hit", relabel("used", "dropped", "lost", None, "feeder-s0")),
     ("I1", "with these bytes", change(lambda r: sample(r, True), 6, 7)),
     ("I3", "was never put", train_on(last_mesh)),
     ("V1", "other", change(lambda r: update(r)[0], "bits", "other")),
