@@ -127,6 +127,10 @@ def open_a_range(r):
         e["t"] -= 60 * e["life"].startswith("feeder")
 
 
+def close_unbidden(r):
+    r.lives["cluster"] = [e for e in r.lives["cluster"] if e["e"] not in ("ending", "closed")]
+
+
 def invent_a_put(r):
     final(r)["fates"].append([[0, 1, 10**6, "rows", 1], [[["dropped", "keep_rate", None, None], [0]]]])
 
@@ -297,6 +301,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("R4", "exited with 1", exits("keeper-0.1", 1, "KeyError: 'keeper'", t=30)),  # with directories away
     ("R4", "exited with 2", exits("keeper-0.1", 2, "Most keepers are empty", t=41)),  # once they are back
     ("R6", "exited with 3", lambda r: exits("keeper-0.1", 3, "not whole", t=final(r)["t"] - 1)(r)),
+    ("R6", "had not been ended", close_unbidden),
     ("R13", "has the number", change(final, "close", 2)),
     ("X3", "table of samples", table("samples", lambda rows: rows.slice(1))),
     ("X3", "table of spans", table("spans", lambda rows: rows.slice(1))),
@@ -319,3 +324,6 @@ def test_a_sound_run_passes_and_each_violation_that_is_planted_in_its_records_is
         if not any(words in text for text in examine(spoilt).found[promise]):
             missed.append((number, promise, words))
     assert missed == []
+
+    close_unbidden(record)
+    assert "not_judged" not in examine(record).figures
