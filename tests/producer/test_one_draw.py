@@ -53,12 +53,12 @@ def make_rank(tmp_path, client, request, monkeypatch):
         world.close()
 
 
-def play(out, drain, steps, puts):
+def play(out, drain, steps, puts, numbered=()):
     """`puts` gives a step's kinds, boxes and fields. Returns each block's put and chance, and the drops."""
     sent, dropped = [], Counter()
     for step in range(steps):
         for kind, box, fields in puts(step):
-            out.put(step, kind, origin=(4 * box,), **fields)
+            out.put(step, kind, origin=(4 * box,), **fields, **({"part": box} if kind in numbered else {}))
         for block in drain.blocks():
             sent.append((block.span.put, block.put.chance))
             block.put.answered(block, 5, taken=True)
@@ -84,7 +84,7 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, se
         each = [(kind, box, HEAVY | ids(box)) for kind in BOXES for box in range(BOXES[kind])]
         return random.sample(each, len(each)) if is_shuffled else each
 
-    sent, dropped = play(out, drain, steps.stop + 3, puts)
+    sent, dropped = play(out, drain, steps.stop + 3, puts, ["other"] * (how == BY_ID))
     kept = []
     for kind, boxes in BOXES.items():
         chances = np.array([chance for put, chance in sent if put.kind == kind and put.step in steps])
@@ -117,7 +117,7 @@ def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(make
         out.declare(kind, **BY_ID)
     usual = [("ions", 0, LIGHT), ("electrons", 0, LIGHT)]
     crowded = [*usual, *(("mesh", box, LIGHT) for box in range(4100)), ("ions", 1, LIGHT)]
-    sent, _ = play(out, drain, 3, lambda step: crowded if step == 1 else usual)
+    sent, _ = play(out, drain, 3, lambda step: crowded if step == 1 else usual, ["ions"])
     assert [put.kind for put, _ in sent if not put.step] == ["electrons"]
 
 
@@ -129,7 +129,7 @@ def test_the_keep_rate_breaks_no_window_whose_box_has_become_empty(world):
         drain.source.steer(keep_rate=float(not step), stopped=False)
         return [("beam", box, {"id": np.arange(4 * (box == step % 4))}) for box in range(4)]
 
-    assert [put.step for put, _ in play(out, drain, 5, puts)[0]] == [0]
+    assert [put.step for put, _ in play(out, drain, 5, puts, ["beam"])[0]] == [0]
 
 
 def test_after_steps_with_time_for_few_boxes_the_first_are_not_certain(make_rank, client):
@@ -154,52 +154,13 @@ def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
     assert 190 < spent_ms[kept.index(0)] < 300
 
 
-@pytest.mark.parametrize(
-    ("boxes", "paired"),
-    [
-        ([[0, 1, 2], [2, 0, 1]], [1]),
-        ([[0, 1], [2, 3], [0, 1, 2], [3]], [2, 3]),
-        ([[0, 1, 2], [0, 1, 7], [0, 1, 8]], [2]),
-        ([[0, 1, 2], [3], [3, 4, 5]], [0, 1, 2]),
-        ([[0, -1, -1, -1], [1, -1, -1, -1]], [0, 1]),
-    ],
-    ids=["twice", "in other boxes", "three times", "only a ghost", "only padding"],
-)
-def test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_attempt(world, boxes, paired):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    by_step = [[("ions", 0, {"id": np.array(box)}) for box in boxes], *2 * [[("ions", 0, LIGHT)]]]
-    sent, _ = play(out, drain, 3, by_step.__getitem__)
-    assert sorted(put.first for put, _ in sent if not put.step) == paired
-
-
-@pytest.mark.parametrize(("later", "is_paired"), [(range(8), False), (range(8, 16), True)])
-def test_a_later_put_that_is_shed_may_be_another_attempt(world, later, is_paired):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    for step, keep_rate, ids in (0, 1, range(8)), (0, 0, later), (1, 1, range(later.stop)), (2, 1, range(8)):
-        drain.source.steer(keep_rate, False)
-        out.put(step, "ions", id=np.array(ids))
-    assert any(not block.span.put.step for block in drain.blocks()) == is_paired
-
-
-def test_an_attempt_whose_first_boxes_are_only_targets_is_still_found(world):
-    out, drain = drained(world)
-    out.declare("ions", **BY_ID)
-    for step, puts in enumerate([4, 8, 4, 4]):
-        for number in range(puts):
-            drain.source.steer(float(step != 1 or number == 3), False)
-            out.put(step, "ions", **ids(number % 4))
-    assert {block.span.put.step for block in drain.blocks()} == {0}
-
-
 @pytest.mark.parametrize("left", [1, 0])
 def test_a_step_that_is_shed_in_part_keeps_its_pairs_as_particles_leave(world, left):
     out, drain = drained(world)
     out.declare("ions", **BY_ID)
     for step, box in np.ndindex(3, 2):
         drain.source.steer(float((step, box) != (0, 1)), False)
-        out.put(step, "ions", id=8 * box + np.arange((2, left)[box] if step else 8))
+        out.put(step, "ions", part=box, id=8 * box + np.arange((2, left)[box] if step else 8))
     assert any(not block.span.put.step for block in drain.blocks())
 
 

@@ -24,6 +24,7 @@ typedef struct {
     int64_t step, step_bytes;
     int64_t passing_bytes; /* what this step has copied that waits for no target */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
+    OffCore off_core;    /* in the present step */
     Gathering gathering; /* for the next put */
 } Rank;
 
@@ -31,5 +32,5 @@ typedef struct {
 void hr_heed_share(Rank *rank);
 
 /* Nothing is published until the end, and nothing at all if it fails. */
-headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const int64_t *origin, int origin_axes,
-                       const headrace_field *fields, int field_count, headrace_receipt *receipt);
+headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
+                       int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt);
