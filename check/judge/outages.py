@@ -2,11 +2,11 @@
 
 from typing import NamedTuple
 
-from check.judge.evidence import Evidence
+from check.judge.evidence import Evidence, process_of
 from check.records import Event
 
 AFTERMATH_S = 10  # for a process to start, a link to come back, or a ring to be sent
-LONGEST_FAULT_S = 80
+LONGEST_FAULT_S, RECOVERY_S = 80, 60
 
 
 class Outage(NamedTuple):
@@ -57,6 +57,17 @@ def _lifted_at(ev: Evidence, blow: Event) -> float:
     else:
         ends = []
     return float(min((e["t"] for e in ends if e["t"] > blow["t"]), default=blow["t"]))
+
+
+def recovered_at(ev: Evidence, outage: Outage) -> float:
+    """When training went on after it, and samples passed its node again. R1 bounds the wait."""
+    updates = (e for e in ev.events["version"] if e["how"] == "update")
+    passing = (
+        (e for e in ev.events[name] if ev.node_of.get(process_of(e["by"])) == outage.node)
+        for name in ("staged", "took")
+    )
+    firsts = (next((e["t"] for e in some if e["t"] > outage.ended), 0) for some in (updates, *passing))
+    return float(min(max(outage.ended, *firsts), outage.ended + RECOVERY_S))
 
 
 def rough_closings(ev: Evidence) -> list[tuple[float, float]]:

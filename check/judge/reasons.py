@@ -7,7 +7,7 @@ from functools import cached_property
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
-from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, rough_closings
+from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
 
@@ -141,7 +141,7 @@ class Causes:
         if (node := ev.node_of[put["by"]]) not in self._upsets:
             joining = zip(ev.events["attaching"], ev.of("cluster", "attached"), strict=False)
             self._upsets[node] = [
-                *((each.began, each.ended) for each in self._near(put, self.outages)),
+                *((each.began, recovered_at(ev, each)) for each in self._near(put, self.outages)),
                 *((e["t"], e["t"] + e.get("seconds", 0)) for e in ev.events["order"]),
                 *((asked["t"], done["t"]) for asked, done in joining),
                 *ev.closings,

@@ -42,6 +42,10 @@ def shedding(t):
     return [{"e": "status", "t": t, "live": True, "keep_rate": 0.5}]
 
 
+def update(t):
+    return [{"e": "version", "t": t, "how": "update"}]
+
+
 def evidence(events, attached=0, open_from=()):
     def rank(number, t):
         put = {"e": "put", "t": t, "rank": number, "inc": 7, "step": 0, "kind": "rows", "first": 0, "n": 1}
@@ -112,6 +116,8 @@ def test_a_lost_holder_must_have_been_hit_itself(events, process, accepted):
         (paused(60, "stager-0", 70), True),
         (away(60, "stager-0", 70), True),
         (cut(60, "t0", 70), True),
+        (away(70, "stager-0", 1) + update(80), False),
+        (away(70, "stager-0", 1) + update(105), True),
     ],
 )
 def test_a_run_among_several_sheds_only_while_a_fault_is_at_work(events, reason, accepted):
