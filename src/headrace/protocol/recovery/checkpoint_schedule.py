@@ -12,6 +12,7 @@ import logging
 from random import Random
 
 from headrace.core.settings.config import Config
+from headrace.core.stored.checkpoints import BEFORE_A_COMMIT
 from headrace.core.stored.records import Phase
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
@@ -77,6 +78,8 @@ class CheckpointSchedule:
         statuses, absences = outlook.statuses, self.absences
         has_donors = bool(self.commits.donors(statuses))
         is_needed = outlook.final or any(status.node.active or status.offer.weights for status in statuses)
+        # A moment's silence of the only node with trainers does not begin the wait for a restore anew.
+        is_needed = is_needed or any(each.catch_up.blank for each in self._rounds.last_statuses())
         # A trainer that is about to be refused is no reason to restore.
         is_needed = is_needed or (
             any(each.offer.model for each in statuses) and self.commits.offers.model_may_change
@@ -101,7 +104,13 @@ class CheckpointSchedule:
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
-        if self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S and not self._rounds.vote.is_stuck:
+        checkers = self._rounds.checkers
+        is_unconfirmed = self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S
+        if is_unconfirmed and not self._rounds.is_stuck and (behind := checkers.holding_up_rounds()):
+            self.waiting_for = checkers.describe(behind)
+        elif behind := self.commits.awaited_checkers(now.awake - WORTH_TELLING_S):
+            self.waiting_for = checkers.describe(behind, BEFORE_A_COMMIT)
+        elif is_unconfirmed and not self._rounds.vote.is_stuck:
             self.waiting_for = self.absences.describe_vote()
         elif self.commits.is_cut_from_donors:
             self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"

@@ -1,23 +1,32 @@
-"""How much of each step to leave when a backlog is thinned, so that a few samples stand for the rest.
+"""Which samples to leave when a backlog is thinned, so that a few stand for the rest.
 
-That may be less than one a step on each stager. If each rounded by its own luck, some steps would be stood
-for twice and others not at all. So all round by one draw, each shifted by its place, and together leave a
-whole number of each step. It is a power of two, so that they seldom disagree on it.
+One of them may stand for a thousand, so their number must not be left to luck. Each stager leaves a whole
+number of each stretch of steps, and at least one. Those that already stand for more are likelier to stay, so
+the inverses of the survivors' chances add up to just what the stretch stood for.
+
+If every stager has a part of each step, none of it thinned, and together they can leave a sample of each
+step, they do. Each may then have less than one to leave. So all round by one draw, each shifted by its place,
+and together leave a whole number of that step. It is a power of two, so that they seldom disagree on it.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import log2
 from random import Random
 
+import numpy as np
+
 from headrace.core.samples import PutId
 from headrace.stager.samples.blocks import StoredBlock
-from headrace.stager.samples.sampling import Sieve
+from headrace.stager.samples.sampling import Sieve, threshold_for
+
+SPREAD_BLOCKS = 4  # of a step. A stager that has so many takes it that the others have about as many.
 
 
 class BacklogSieves:
-    def __init__(self, seed: int | None, random: Random) -> None:
+    def __init__(self, seed: int | None, random: Random, chance: Callable[[StoredBlock], float]) -> None:
         self._seed, self._random, self._sievings = seed, random, 0
+        self._chance = chance  # that a block's samples have had so far
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
 
     def note_arrival(self, put: PutId) -> None:
@@ -25,15 +34,26 @@ class BacklogSieves:
 
     def for_share(
         self, blocks: list[StoredBlock], share: float, place: int, stagers: int
-    ) -> Iterator[tuple[list[StoredBlock], Sieve]]:
-        """The blocks of each stretch of steps, with the sieve that leaves about this share of them."""
-        self._sievings += 1
-        left = stagers * share * sum(block.waiting for block in blocks)
-        for number, own in self._stretches(blocks, left).items():
-            samples = sum(block.waiting for block in own)
-            left_by_all = 1 << int(log2(max(1.0, stagers * share * samples)))
+    ) -> Iterator[tuple[StoredBlock, Sieve]]:
+        """Each block with the sieve that leaves about this share. Use it before asking for the next."""
+        self._sievings += stagers > 1  # only those that all make
+        left = share * sum(block.waiting for block in blocks)
+        stretches = self._stretches(blocks, len(blocks))
+        is_spread = len(blocks) >= SPREAD_BLOCKS * len(stretches) and min(map(self._chance, blocks)) == 1
+        if not is_spread or len(stretches) > stagers * left:
+            stretches, stagers = self._stretches(blocks, left), 1
+        for number, stretch in stretches.items():
+            if not (own := [block for block in stretch if block.waiting]):  # evicted since the chore began
+                continue
+            samples = np.array([block.waiting for block in own], np.float64)
+            chances = np.array([self._chance(block) for block in own])
+            left_by_all = 1 << int(log2(max(1.0, stagers * share * samples.sum())))
+            left_chance = threshold_for(left_by_all / stagers, samples, chances)
             draw = Random(f"{self._seed} {self._sievings} {number}").random()
-            yield own, Sieve(left_by_all / stagers / samples, self._random, (draw + place / stagers) % 1)
+            sieve = Sieve(1.0, self._random, (draw + place / stagers) % 1 if stagers > 1 else None)
+            for block, chance in zip(own, chances.tolist(), strict=True):
+                sieve.share = min(1.0, left_chance / chance)
+                yield block, sieve
 
     def _stretches(self, blocks: list[StoredBlock], most: float) -> dict[int, list[StoredBlock]]:
         """By step, or by several if they are too many. Ranks may have begun at different steps."""
