@@ -6,6 +6,7 @@ The truth is the rank's receipts and the formula of its values. The ledger's par
 from collections import Counter, defaultdict
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from headrace.core.columns import Columns, parse_schema
 from headrace.core.messages import FeederAssignment
 from headrace.core.samples import Permutation
 from headrace.core.settings.config import MB, Config
+from headrace.core.settings.run import Run
 from headrace.core.stored.records import (
     Doubted,
     Dropped,
@@ -26,7 +28,8 @@ from headrace.core.stored.records import (
     unpack_rows,
 )
 from headrace.feeder.feeder import Feeder
-from headrace.feeder.outlets import share_out
+from headrace.feeder.outlets import Outlets, share_out
+from headrace.launch.rundir import create_run
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
 from headrace.ring.claims import RingClaims
@@ -284,6 +287,29 @@ def test_a_run_that_is_attached_in_the_middle_of_a_step_begins_with_the_next():
     node.receipts.append(node.rank.put(3, "pairs", {"x": values(3, "pairs")}))
     node.advance(3)
     assert sorted(node.finish()[1]) == [4, 5, 6]
+
+
+@pytest.mark.parametrize("tapped", [0, 1])
+def test_a_feeder_that_dies_as_it_takes_a_ring_costs_no_attached_run_its_first_steps(tmp_path, tapped):
+    node = Node(0)
+    node.runs = [PlayedRun(number, 1.0, 0) for number in range(3)]
+    for run in node.runs:
+        run.feeder = Feeder(node.host, Config(), "node", lambda: None)
+    create_run(tmp_path, {})
+    every = Outlets(node.host, Run.open(tmp_path), "node", "127.0.0.1", node.runs[0].feeder)
+    for run in node.runs[1:]:
+        every._outlets[run.number] = Mock(feeder=run.feeder, **{"run.config.run.id": run.number})
+    taps = iter([every._tap] * tapped)
+    every._tap = lambda *args: next(taps)(*args)
+    with pytest.raises(StopIteration):  # which is its death
+        every.attach(RingReader(node.buffer), lambda: None)
+    node.receipts += [node.rank.put(0, kind, {"x": values(0, kind)}) for kind in KINDS]
+    node.step = 1
+    node.restart_feeder()
+    for run in node.runs:
+        run.hear({})
+    node.advance(3)
+    assert [fates[0] for fates in node.finish()] == [{"sent": 2 * SAMPLES}] * 3
 
 
 def test_only_the_first_run_stops_the_stream_and_one_that_leaves_frees_the_ring():

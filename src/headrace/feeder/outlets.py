@@ -36,7 +36,7 @@ from headrace.feeder.sender import PATIENCE_S
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
-from headrace.ring.claims import RingClaims
+from headrace.ring.claims import RingClaims, book
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.ring.notes import append_line, notes_of_node
 from headrace.ring.reader import RingReader
@@ -97,6 +97,9 @@ class Outlets:
         """As `Feeder.attach`, for every run."""
         for earlier in self._rings.values():
             earlier.is_replaced = earlier.first.hung_up
+        fed = [each.run.config.run.id for each in self._outlets.values() if not each.feeder.has_signed_off]
+        if fed and not reader.last_feeder:
+            book(reader, self._first.id, fed)
         source = self._first.attach(reader, lambda: self._note_done(shared, self._first))
         source.on_closed = self._endings.append
         self._rings[source] = shared = SharedRing(source, on_unused, sources={self._first: source})

@@ -13,6 +13,7 @@ its heir gives that run an open range. journal/several-runs.md has the other des
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import zip_longest
 from math import inf, nextafter
 
 from headrace.core.errors import HeadraceError
@@ -44,6 +45,16 @@ class ClaimedEntry:
     def holders(self) -> set[RingReader]:
         """Those that need some of its data."""
         return {reader for _, holders in self.chunks.values() for reader in holders}
+
+
+def book(first: RingReader, feeder: int, run_ids: list[int]) -> None:
+    """Name the attached runs in a new ring, before `feeder` takes it over.
+
+    Should it die before they have all joined, its heir would otherwise take them for newcomers.
+    """
+    for number, run_id in zip_longest(range(ring.MOST_ATTACHED), run_ids, fillvalue=0):
+        header = AttachedMarks(first.buffer, first.geometry, number).header
+        header[ring.RUN_ID], header[ring.BESIDE] = run_id, feeder if run_id else 0
 
 
 class RingClaims:
@@ -88,7 +99,8 @@ class RingClaims:
         marks = min(free, key=lambda m: (m.header[ring.RUN_ID] != run_id, m.header[ring.RUN_ID] != 0))
         header, reader = marks.header, RingReader(first.buffer)
         was_here = header[ring.RUN_ID] == run_id
-        if first.has_read or not (was_here and header[ring.BESIDE] == first.predecessor != 0):
+        last_feeder = first.predecessor or first.last_feeder  # this one, if it has just booked a new ring
+        if first.has_read or not (was_here and header[ring.BESIDE] == last_feeder):
             self._begin_anew(marks, run_id, was_here)
         header[ring.BESIDE] = self._ring.header[ring.FEEDER]
         reader.use_marks(marks)
