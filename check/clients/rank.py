@@ -142,6 +142,7 @@ class Rank:
         self.put(
             "rows",
             n,
+            None,
             x=(x, np.asfortranarray(x), np.repeat(x, 2, 2)[:, :, ::2])[self.step % 3],
             tail=headrace.Ragged(
                 np.concatenate([np.zeros(0, np.int16), *tails]), np.cumsum([0, *map(len, tails)])
