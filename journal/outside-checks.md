@@ -1599,3 +1599,48 @@ Each had two cores to itself, and 18 of the 20 passed.
 
 Of 18 seeds before those, at 10ccc620 (9401 to 9409 and 27101 to 27109), two failed. 9407 showed 3051. In 27108, H5 saw 35 held-out stretches of 264, where the seed draws 41:
 the other six were lost with a stager, and the judge counts those for training. No drawn stretch was trained on. The judge is unchanged, so it can still fail a sound run in that way.
+
+## An ensemble that ends amid the faults
+
+Seeds 731401, 731403 and 731406 draw ensembles of 200 members, which run two at a time. At 29413084 all three showed 3051. In two, the check also reported Q1, and its judge of the ledger crashed.
+The guess was that the members had all ended while faults were still drawn. On crowded cores a member takes longer to start, and a seed's 90 s met fewer than half of them, so two were run again at 29413084 with `--seconds 300`:
+
+| Seed | The last of 400 ranks closed | `draining`, `closing` | Samples saved | The check ended the run | Found |
+|---|---|---|---|---|---|
+| 731403 | 349.9 s | 351.0, 353.0 | 353.2 | 349.2 | H4, which is 3051 |
+| 731406 | 349.2 | 349.8, 352.3 | 352.8 | 366.0 | H4; Q1 five times; R6 ten times |
+
+So the run was right: it closed when its simulation had ended, and saved only after its last version. Its audit passed. The judge dates a close from the check's own order, which came 13 s after the save.
+The crash did not come again by itself. It needs a story that gets stuck before that order, as one does that waits for versions from a closed run. With the order taken out of 731406's records, L11's rule raised `IndexError`. It no longer does.
+
+| Option | |
+|---|---|
+| Date the close from the last rank's end | Every fault's own demands, such as new versions within 60 s, would need an excuse from then on, and the seed's remaining faults would meet nothing. |
+| More members | It moves the race. |
+| **The last two members run until the check ends them** | No rule changes. A run that closes earlier still breaks R6 and Q1, and every fault meets a live run. |
+
+With `--mix '{"members": 24, "resume": true}'`, seed 731406 reached its last members early, ran them again after two resumes, and passed. As before, only a light seed with no faults lets an ensemble close with no `stop`.
+
+## Causes that the judge now asks for
+
+| Rule | It accepted | Now |
+|---|---|---|
+| D2 | Any open range | One in a closed run needs a fault of its feeder or node, a stop, or a fault in the close; or a rank that outlived the close. That must come between its last recorded put and the staging of a put that its node made 10 s after its end. |
+| F7 | Any later signal on the node, and for a link any signal anywhere. The SIGTERM that ends the ranks thus excused every lost link and feeder, in a single run too. | Signals to ranks and trainers do not count, nor do other nodes' feeders. A link's fault must be at work between 6 s before the put and 10 s after, or 80 s after if another kept it in the ring. A close that was cut short still counts. |
+| D5, `lagged` and `keep_rate` | Any fault or signal from 10 s before the put to 80 s after | A fault of that run or of the put's feeder, at work within 10 s of the put |
+| H5 | It took a stretch that was lost with a stager for one of training's, and so failed seed 27108 | Such a stretch may be on either side, unless a trainer took some of it. What trainers took is new evidence, also against a split stretch. |
+| H4 | No run had two shapes of a kind | The mix `shapes` gives each rank's rows their own. No seed draws it, as shapes are rare only while few samples are held out. A test freezes the ranks then, and trains on with replays. |
+
+A rare shape's weight cannot be seen for each loss: a batch is also short while its trainer is slow. So each loss is only bounded, and most of those with a short batch beside a whole one must be exact. Other mixes keep the exact rule.
+
+**A wrong guess:** that a fault is over 10 s after its processes have been started again. In seed 27217, on crowded cores, the first run had crashed whole and lagged for over 10 s after that, and the new D5 refused true drops.
+A fault now lasts until there is a new version and samples pass its node again, for at most R1's 60 s. The judge then still refused 620 `lagged` samples of that run's two attached runs, in seconds with no fault of theirs or their feeder's. That run lacked the fix for 2054.
+
+## A feeder that dies as it takes a ring
+
+That run of 27217 also broke D2 and M1: one attached run called all 12 steps of a member's rank `not_offered`, 46 s after it had joined. The rank made its first put at 84.599 s, and its feeder was killed between 84.534 and 84.605.
+The other two runs had every sample of it. A feeder first takes a ring over, and then taps it for each attached run in turn. Its heir found a predecessor and no marks of the third run, which is just how a ring looks to a run that was attached since.
+My first guess was that the heir took rings before it had found the attached runs. It does not.
+
+A feeder now writes the runs' ids into a new ring before it takes it over. The heir could instead have asked whether anything was read, but a ring does not say what a dead feeder had read and not yet marked.
+`tests/fanout/test_claims.py` ends a feeder before each tap, and fails without the fix.
