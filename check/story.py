@@ -30,9 +30,11 @@ def _shows(c: Cluster, field: str, seconds: float) -> bool:
 
 
 def begin(c: Cluster) -> None:
-    with c.down(c.ranks if c.mix["calm"] else []):
+    with c.down(c.ranks if c.mix["calm"] or c.mix["members"] else []):
         with c.down(c.roles):
             c.start()
+        if c.mix["members"]:  # which may end before a feeder is up, and rightly lose their samples
+            until(lambda: (c.seen.status.get("feeders") or 0) >= len(c.feeders), 60)
         if c.mix["calm"]:
             until(lambda: (c.seen.status.get("trainers") or 0) >= len(c.trainers), 60)
     recover(c, "the start", 90)
