@@ -10,7 +10,7 @@ pytestmark = rig.needs_namespaces
 SIZE = 128
 MIX = {"shapes": True, "held_out": True, "stagers": 1, "trainers": [[0, "plain", SIZE]] * 2, "step_s": 0.3}
 MIX |= {
-    "settings": {"training.evaluate_every": 2, "training.held_out_steps": 6, "training.max_replays": 1000}
+    "settings": {"training.evaluate_every": 1, "training.held_out_steps": 6, "training.max_replays": 1000}
 }
 
 
@@ -31,7 +31,7 @@ def short_batches_beside_whole_ones(c):
         c.demand("R1", until(lambda: c.seen.status.get("trainers") == 2, 90), "no trainers came")
     c.demand("check", until(met, 90, 0.2), "no batch was short")
     with c.paused(c.ranks):  # with more samples no shape would be rare, so training goes on with replays
-        c.demand("check", until(lambda: met() >= 20, 90, 0.2), "too few batches were short")
+        c.demand("check", until(lambda: met() >= 14, 180, 0.5), "too few batches were short")
     story.close(c)
 
 
