@@ -1,6 +1,18 @@
 # The last checks
 
-What was run on the code with teams, followers and the new round, and what it found. **The whole check did not pass.** Bugs were fixed as the checks found them, so the rows are of several commits; ee4dc825 has all the fixes.
+## The outside check
+
+[Its own journal](outside-checks.md#seeds-27201-to-27220-at-commit-7369b1a0) has each failure's cause.
+
+| Code | Result |
+|---|---|
+| 7369b1a0, just before the release 29413084 | 18 of 20 new seeds passed. One found a fault in the check's own team. The other, 27217, found bugs 7037, 3051 and 2054. |
+| 29413084 | Three ensembles showed 3051. Two also met [a fault of the check](outside-checks.md#an-ensemble-that-ends-amid-the-faults). |
+| Since that release, with stricter judges | [Those three passed](outside-checks.md#the-ensembles-again). Seed 27217 found [one more bug](outside-checks.md#a-feeder-that-dies-as-it-takes-a-ring), now fixed. |
+
+## The last whole check, at ee4dc825
+
+The rest of this page is of the release before 29413084: what was run on the code with teams, followers and the new round, and what it found. **The whole check did not pass.** Bugs were fixed as the checks found them, so the rows are of several commits; ee4dc825 has all the fixes.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -20,12 +32,12 @@ What was run on the code with teams, followers and the new round, and what it fo
 The script of 605 wants a put between a moment and the first step after it, and puts are 0.1 s apart. A copy that waits for both passes.
 That of 807 wants each ninth of a rank's boxes used within 1.5 times of the others. On crowded cores the deadline dropped nearly all, and the shares were 0.03 to 0.05. On freer cores they were 0.08 to 0.11, and it passed.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That the checks could share one machine.** Together they held 32 cores at a load of about 200. Each failure then had to be told from starvation.
 - **That starvation explained the chaos runs too.** Their commits stopped at about version 35 because the history of checkpoints had filled the disks.
 - **That a new leader's wait for all stagers had made a throttled leader cost more.** Alone on 32 cores and in turn, ee4dc825 kept 1.00, 0.97 and 0.96 of its calm pace, and 0.95, 0.89 and 0.98 without the wait.
 
-## Tests that need free cores
+### Tests that need free cores
 
 At that load 2,325 of 2,329 tests of real processes passed. Two had samples `thinned` by a true overload, one drained for longer than its 120 s, and in the demo a killed stager came back only as the run closed, so its trainer ended with an error.

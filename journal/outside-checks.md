@@ -1644,3 +1644,16 @@ My first guess was that the heir took rings before it had found the attached run
 
 A feeder now writes the runs' ids into a new ring before it takes it over. The heir could instead have asked whether anything was read, but a ring does not say what a dead feeder had read and not yet marked.
 `tests/fanout/test_claims.py` ends a feeder before each tap, and fails without the fix.
+
+## The ensembles again
+
+On four cores that other tests shared, so the ranks spent 0.79 to 0.91 of their calls waiting for one. All were judged by the rules above.
+
+| Seed | Code | Found |
+|---|---|---|
+| 731403, 731406 | 015ab4ec | Nothing |
+| 731401; and 731413, an ensemble with attached runs | 6f1d52ae, with the feeder's fix | Nothing |
+| 27217 | The same | D4: 241 samples of the first member were `no_feeder`. No sample was `lagged`, in any of the three runs. |
+
+That member closed 4.7 s after its feeder's process was started, and exited 3.9 s later. The node's next member was taken. So the feeder was most likely still starting, though it logs nothing that would show it.
+The judge takes no slow start for a cause, and was not eased. An ensemble's members now start once `status` shows every feeder, as the reference tells users to. Other seeds' ranks still start with everything else.
