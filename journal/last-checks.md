@@ -8,7 +8,7 @@
 |---|---|
 | 7369b1a0, just before the release 29413084 | 18 of 20 new seeds passed. One found a fault in the check's own team. The other, 27217, found bugs 7037, 3051 and 2054. |
 | 29413084 | Three ensembles showed 3051. Two also met [a fault of the check](outside-checks.md#an-ensemble-that-ends-amid-the-faults). |
-| Since that release, with stricter judges | [Those three passed](outside-checks.md#the-ensembles-again). Seed 27217 found [one more bug](outside-checks.md#a-feeder-that-dies-as-it-takes-a-ring), now fixed. |
+| Since that release, with stricter judges | [Those three passed](outside-checks.md#the-ensembles-again). Seed 27217 found [one more bug](outside-checks.md#a-feeder-that-dies-as-it-takes-a-ring), and passes with its fix. |
 
 ## The last whole check, at ee4dc825
 

@@ -1657,3 +1657,4 @@ On four cores that other tests shared, so the ranks spent 0.79 to 0.91 of their 
 
 That member closed 4.7 s after its feeder's process was started, and exited 3.9 s later. The node's next member was taken. So the feeder was most likely still starting, though it logs nothing that would show it.
 The judge takes no slow start for a cause, and was not eased. An ensemble's members now start once `status` shows every feeder, as the reference tells users to. Other seeds' ranks still start with everything else.
+With that, 27217 passed, and so did 27108.
