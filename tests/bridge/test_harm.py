@@ -23,8 +23,8 @@ from headrace.bridge.stream import check_private
 from headrace.bridge.writer import FailureNote
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.joining import JOINING
-from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.transport import process_tree
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_changes import PLAIN
 from tests.bridge.test_skips import NEVER_WAIT, freeze
@@ -178,6 +178,14 @@ def test_a_writer_that_the_gate_does_not_protect_is_refused_and_goes_on(rig, how
     assert bridge.wait(PATIENCE_S) == 2 and words in bridge.stderr.read()
     writer.write()
     writer.close()
+
+
+def test_a_writer_that_the_gate_protects_needs_no_setting(rig):
+    writer = rig.writer()
+    run = rig.launch(rig.bridge(KINDS, may_block_writer=False))
+    writer.write()
+    writer.close()
+    assert rig.finish(run).totals()["used"]
 
 
 def test_a_bridge_that_is_given_a_file_says_that_it_waits_for_a_stream(rig):

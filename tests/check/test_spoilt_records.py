@@ -120,6 +120,17 @@ def ledger_lacks(samples):
     return plant
 
 
+def open_a_range(r):
+    """The rank had been running for long, and its feeder since before that."""
+    final(r)["open"].append(last_mesh(r)[:3])
+    for e in events(r, "spawn"):
+        e["t"] -= 60 * e["life"].startswith("feeder")
+
+
+def close_unbidden(r):
+    r.lives["cluster"] = [e for e in r.lives["cluster"] if e["e"] not in ("ending", "closed")]
+
+
 def invent_a_put(r):
     final(r)["fates"].append([[0, 1, 10**6, "rows", 1], [[["dropped", "keep_rate", None, None], [0]]]])
 
@@ -199,6 +210,10 @@ def shift_versions(samples):
     return samples.drop_columns("version").append_column("version", shifted)
 
 
+def count_unread(reason):
+    return lambda r: final(r)["unrecorded"].append([*last_mesh(r)[:2], 10**6, 10**6, 1, reason])
+
+
 def mesh_put(r):
     return find(r, "put", lambda e: e["kind"] == "mesh" and e["kept"] and e["first"])
 
@@ -213,8 +228,11 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D1", "a wrong receipt", change(lambda r: mesh_put(r)["says"], 1, 0)),
     ("D2", "neither in the ledger", forget_a_rank),
     ("D2", "neither in the ledger", ledger_lacks(6)),
+    ("D2", "its feeder was well", open_a_range),
     ("D3", "nobody put", invent_a_put),
     ("D3", "nobody put", cut_short("rank-0.1")),
+    ("D4", "as no_feeder, with no cause", count_unread("no_feeder")),
+    ("D4", "as other_release, with no cause", count_unread("other_release")),
     ("D5", "did not happen", relabel("used", "dropped", "corrupt")),
     ("D5", "did not happen", relabel("used", "dropped", "fatal")),
     ("D5", "was scored", relabel("held_out", "dropped", "buffer_full", every=True)),
@@ -237,6 +255,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("F5", "was fresh in 2", change(lambda r: sample(r, False), 5, True)),
     ("F6", "was replayed", change(lambda r: sample(r, True), 5, False)),
     ("F7", "with None", relabel("used", "dropped", "lost", None, None)),
+    ("F7", "nothing had hit", relabel("used", "dropped", "lost", None, "feeder-s0")),
     ("I1", "with these bytes", change(lambda r: sample(r, True), 6, 7)),
     ("I3", "was never put", train_on(last_mesh)),
     ("V1", "other", change(lambda r: update(r)[0], "bits", "other")),
@@ -288,6 +307,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("R4", "exited with 1", exits("keeper-0.1", 1, "KeyError: 'keeper'", t=30)),  # with directories away
     ("R4", "exited with 2", exits("keeper-0.1", 2, "Most keepers are empty", t=41)),  # once they are back
     ("R6", "exited with 3", lambda r: exits("keeper-0.1", 3, "not whole", t=final(r)["t"] - 1)(r)),
+    ("R6", "had not been ended", close_unbidden),
     ("R13", "has the number", change(final, "close", 2)),
     ("X3", "table of samples", table("samples", lambda rows: rows.slice(1))),
     ("X3", "table of spans", table("spans", lambda rows: rows.slice(1))),
@@ -310,3 +330,6 @@ def test_a_sound_run_passes_and_each_violation_that_is_planted_in_its_records_is
         if not any(words in text for text in examine(spoilt).found[promise]):
             missed.append((number, promise, words))
     assert missed == []
+
+    close_unbidden(record)
+    assert "not_judged" not in examine(record).figures
