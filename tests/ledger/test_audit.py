@@ -31,9 +31,7 @@ def gradient(number, samples):
 
 
 BREACHES = [
-    ("P1", "blocked for 501", lambda b: b.write(FEEDER, Offered(PUT, 1, 1.0, 501.0))),
-    ("P1", "900 ms at rank 0, step 5: 501", lambda b: b.write(FEEDER, Offered(PUT, 1, 1.0, 900.0, 399.0))),
-    ("P1", "step 9: 501", lambda b: b.write(FEEDER, Stalled(0, 8, 900.0, raw=True), Stalled(0, 9, 501.0))),
+    ("P1", "501 ms at rank 0, step 9", lambda b: b.write(FEEDER, Stalled(0, 9, 501.0, is_worked=True))),
     ("P1", "last held by stager-0", lambda b: b.write(STAGER, SignedOff())),
     ("P1", "in no row", lambda b: b.write(FEEDER, Offered(PutId(1, 7, 5, "tiles", 2), 1, 1.0, 1.0))),
     ("P2", "second time", lambda b: b.update(span(0, 2)).update(span(1, 3))),
@@ -73,6 +71,20 @@ BREACHES = [
 def test_a_breach_is_found(promise, words, breach):
     [violation] = breach(Book()).read().audit()
     assert violation.promise == promise and words in violation.sentence
+
+
+@pytest.mark.parametrize(
+    ("words", "block"),
+    [
+        ("spent 501 ms", lambda b: b.write(FEEDER, Offered(PUT, 1, 1.0, 501.0))),
+        ("Rank 0 spent 501 ms of step 5", lambda b: b.write(FEEDER, Offered(PUT, 1, 1.0, 900.0, 399.0))),
+        ("501 ms of step 9", lambda b: b.write(FEEDER, Stalled(0, 8, 900.0, raw=True), Stalled(0, 9, 501.0))),
+    ],
+)
+def test_a_long_step_that_may_be_a_freeze_neither_passes_nor_fails(words, block):
+    ledger = block(Book()).read()
+    [sentence] = ledger.unproven()
+    assert words in sentence and ledger.audit() == []
 
 
 def test_an_eventful_but_honest_run_passes():
