@@ -30,9 +30,11 @@ def _shows(c: Cluster, field: str, seconds: float) -> bool:
 
 
 def begin(c: Cluster) -> None:
-    with c.down(c.ranks if c.mix["calm"] else []):
+    with c.down(c.ranks if c.mix["calm"] or c.mix["members"] else []):
         with c.down(c.roles):
             c.start()
+        if c.mix["members"]:  # which may end before a feeder is up, and rightly lose their samples
+            until(lambda: (c.seen.status.get("feeders") or 0) >= len(c.feeders), 60)
         if c.mix["calm"]:
             until(lambda: (c.seen.status.get("trainers") or 0) >= len(c.trainers), 60)
     recover(c, "the start", 90)
@@ -300,7 +302,7 @@ def play(c: Cluster) -> None:
     if mix["calm"]:
         end = now() + (60 if mix["members"] else mix["seconds"] / 2)
         _stranger(c)
-        until(lambda: mix["members"] and all(rank.job["turn"] == 2 for rank in c.ranks), end - now())
+        until(lambda: mix["members"] and not any(map(c.has_successor, c.ranks)), end - now())
         if not mix["light"]:
             until(lambda: c.seen.fresh_between(0, now()) >= BIAS_SAMPLES, 300, 1)
     else:
