@@ -74,3 +74,5 @@ The table's simulation was then given other losses, in 30 runs each of a steady 
 | One checkpoint is 10^4 times worse, unevenly over the steps | 80%, 73% | 1.5 |
 
 A spike costs most, probably because that version may be the one that links two draws, and its ratio says little of sound weights. Putting a renewal off at such a version was not tried.
+
+**A crash.** With several batches in an evaluation, a `close()` inside `evaluate` made the next one be read from memory that had been given up, which raised `ValueError`. A team's test showed it. The evaluation now ends there.

@@ -348,7 +348,8 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.AwaitSave(postponed):
                 return self._end_save(postponed)
             case ev.RunEvaluation(request) if self._evaluator:
-                results = [self._evaluator.score(self._copy_batch(ref, self._memory)) for ref in request.refs]
+                refs = (ref for ref in request.refs if self._memory is not NOTHING)  # `evaluate` may close
+                results = [self._evaluator.score(self._copy_batch(ref, self._memory)) for ref in refs]
                 return ev.EvaluationRan(request.version, results)
             case ev.WarnUser(text):
                 log.warning("%s", text)
