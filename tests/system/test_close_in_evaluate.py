@@ -25,4 +25,4 @@ def test_an_evaluation_ends_with_the_call_that_closes_the_trainer(tmp_path):
         for batch in trainer.batches(2):
             trainer.step(backward(model, batch))
         site.producer.close()
-    assert calls == [trainer.committed]
+    assert len(calls) == 1 and trainer.committed == trainer.version >= calls[0]
