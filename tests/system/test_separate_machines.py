@@ -78,7 +78,8 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
         assert files == by_role[machine.split("-")[0]]
     logs = tmp_path / "feeder-0/logs"
     notes = list(logs.glob("*.starts"))  # if the rank was up before its feeder
-    assert [(p.name, p.stat().st_size) for p in logs.iterdir() if p not in notes] == [("feeder-0.feeder", 20)]
+    others = [path for path in logs.rglob("*") if path not in notes and path.suffix != ".unread"]  # a folder
+    assert [(path.name, path.stat().st_size) for path in others] == [("feeder-0.feeder", 20)]
     assert re.fullmatch(r"(\n0 \d+\n)?", "".join(path.read_text() for path in notes))
     for index in range(3):
         ledger = rig.check(headrace.Ledger.open(_with_secret(tmp_path / f"keeper-{index}", secret), close=1))
