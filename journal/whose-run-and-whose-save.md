@@ -27,4 +27,6 @@ So the guess is gone, and a run deletes only inside its own directory. That is t
 | Keep the last few saves | A clone that runs a few more jobs deletes the original's all the same. |
 | A file of claims beside the saves | The clone makes the original's claim, and then gives it up. |
 
+**A miss.** `prune` first asked the keepers about any copy that was not closed. For a backup taken after a crash, the live original's keepers answered, and the backup's save was deleted. What a copy's own disks name is now always kept.
+
 **Cost.** A `carry_over_dir` outside the run grows by one save at each close until it is pruned. The random histories in `tests/histories` no longer excuse a copy whose borrowed save has gone.

@@ -1,5 +1,7 @@
 """Two jobs as real processes: what is saved, who may read it, and what the `Dataset` and the reports say."""
 
+import os
+import signal
 import stat
 import subprocess
 import sys
@@ -66,6 +68,26 @@ def headrace_says(*arguments):
 
 def files_with_samples(directory: Path):
     return [path for path in directory.rglob("*") if path.is_file() and MARK in path.read_bytes()]
+
+
+def test_prune_spares_the_save_of_an_unclosed_copy_while_the_originals_keepers_answer(tmp_path):
+    from tests.system.rig import until  # which this file cannot import as a script
+
+    run, copy = tmp_path / "run", tmp_path / "copy"
+    job(run, 0, nodes=1, carry_over_dir=str(tmp_path / "scratch"))
+    (first,) = files_with_samples(tmp_path)
+    with headrace.LocalRun(run, **commands(1)) as second:
+        until(lambda: second.status()["live"])
+        os.kill(keeper := second.pid("keeper-0"), signal.SIGSTOP)  # so the copy is as a crash leaves it
+        try:
+            subprocess.run(["cp", "-a", run, copy], check=False)
+        finally:
+            os.kill(keeper, signal.SIGCONT)
+        second.wait(120)
+    with headrace.LocalRun(run, simulation=["sleep", "600"]) as third:
+        until(lambda: third.status()["live"])
+        assert str(first) in headrace_says("prune", run)
+        assert str(first) not in headrace_says("prune", run, copy)
 
 
 def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_dataset(tmp_path):

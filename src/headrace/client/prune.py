@@ -30,11 +30,12 @@ def spare_files(runs: Sequence[Run]) -> list[Path]:
 
 
 def _saves_of(run: Run) -> list[SampleSave]:
-    # The keepers that answer for a copy may be the original's, so a close on its own disks comes first.
+    # The keepers that answer for a copy may be the original's, so what its own disks name is always kept.
     source = Source(run, Replies(None, []))
+    own = source.follow(read_saves) if source.pointer else []
     if not source.pointer or source.pointer.close is None or source.doubts():
-        source = Source.with_records(run)
-    return source.follow(read_saves)
+        return own + Source.with_records(run).follow(read_saves)
+    return own
 
 
 def _is_needed(name: FileName, saves: list[SampleSave]) -> bool:
