@@ -116,6 +116,21 @@ def test_a_commit_waits_for_a_peer_whose_stager_restarts(lost_after_s, with_lead
         run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
 
 
+@pytest.mark.parametrize("checkpoint_every_s", [0.5, 600.0])
+@pytest.mark.parametrize("update_log_mb", [1.0, 1e-6])
+def test_a_peer_that_computes_the_step_after_its_stager_has_died_disputes_it(
+    checkpoint_every_s, update_log_mb
+):
+    with story(homes=(0, 1), checkpoint_every_s=checkpoint_every_s, update_log_mb=update_log_mb) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        run.wait(1)
+        run.restart("stager-1")
+        run.wait(3)
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 15)
+        run.train(5)
+
+
 @pytest.mark.parametrize("after_s", [0.0, 1.0])
 def test_a_dispute_outlives_its_leader(after_s):
     with story(homes=(0, 1), checkpoint_every_s=0.5) as run:

@@ -100,7 +100,7 @@ class RemoteReplica:
     def next_update(self, run: RunFacts) -> int:
         """The version whose update it is ready to be sent, for the first time or to repeat it; or 0."""
         if self.dissent:
-            return 0
+            return self.dissent.version if self._awaits_disputed_update(self.dissent, run) else 0
         terms = run.vote
         if self.sent == run.version:
             is_able = self.has_copy and not (self.is_repeated or self.owed)
@@ -188,6 +188,11 @@ class RemoteReplica:
         if self.owed and (update := self.owed[0]):
             self._check(update.decision.version - 1, update.decision.base_state)
 
+    def _awaits_disputed_update(self, dissent: Dissent, run: RunFacts) -> bool:
+        """To repeat a step that it took before it attached here, as from a stager that has died since."""
+        can_repeat = self.has_copy and not (self.is_repeated or self.owed or self.disputes)
+        return can_repeat and dissent.update is None and run.vote.may_dispute(dissent.version)
+
     def _pursue(self, dissent: Dissent, run: RunFacts) -> Message | None:
         if run.vote.may_dispute(dissent.version):
             if self.disputes:
@@ -196,6 +201,9 @@ class RemoteReplica:
                 return self._move(dissent.version - 1, GoBack(dissent.version))
             if self.has_copy and dissent.update:
                 return self.send_update(dissent.update, run, applied_in=0)
+            is_lost = run.assignment is None or run.assignment.recovery.update_donors.get(run.me) == 0
+            if self._awaits_disputed_update(dissent, run) and not is_lost:
+                return None
         return self._move(dissent.version, Keep(dissent.version, dissent.on_record))  # which leaves it blank
 
     def on_reached(self, reached: Reached, run: RunFacts, now: float) -> None:
