@@ -46,3 +46,19 @@ A validating script reads no message, so no message can tell it that its node is
 To renew that at each assignment would be wrong twice: assignments may still arrive when statuses do not, and a stager that wakes reads old ones. So the leader echoes the time of the last status that it heard, which costs nine bytes a member.
 
 **What is left.** A whole node can freeze between `is_main` and the script's write. Nothing can fence that, so the guide puts the version in the file's name. A main trainer that hangs for good keeps the role, and nobody logs until it is ended.
+
+## Tried as real processes, by somebody else
+
+Roles were started by hand in network namespaces, on crowded cores. A step hook added 1,000 to a bias on one node, while the other's script validated. Three things broke, each where a validation met something else.
+
+| What happened | Why | Now |
+|---|---|---|
+| The validating node's stager was restarted, and the wrong step was committed. | The trainer woke and took that step from the dead stager's memory. The new stager saw it differ, had no update to repeat it with, and had it reloaded. The story of a restart had paused the old stager first, so no update lay unread. | It fetches that update, which the log keeps in any case. To dispute without a repeat was shorter, but one flipped bit would then undo sound steps. |
+| Of three nodes, the main trainer validated across the close, and nobody saved. | It loaded the last checkpoint, which names nobody, while the others knew that it had the role. Before, a long validation had lost it the role. | After a snapshot the lease alone tells. The role moves only to a contributor, so no snapshot that it can load is from before its turn. |
+| Of two nodes, `close()` raised while the other validated. | It waited `leave_timeout_s`, 300 s, for a commit that may wait 1,800. | That wait is not counted. The stager says so in the shared memory, as a time that runs out: a flag would have stayed set when the keepers died. |
+
+**What held.** The wrong step was undone after a pause of the whole node, and after a restart of the leader. `status` named the node and the version in every wait that we looked at. A node that froze for good was given up, and training on then had its time.
+`is_main` came back after an outage of all keepers. Under Lightning, Accelerate and teams, one trainer had the role at the end.
+
+**What is left.** The wrong step is committed if the validating trainer leaves without another step, or `stop --patience-s` runs out: both rest on one node, as the guarantees say.
+`is_main` is false from a stager's restart until the trainer's next call, so a script that saves straight after a `break` then saves nothing.

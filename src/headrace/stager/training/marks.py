@@ -4,7 +4,8 @@ A trainer copies a batch before it takes it, and says nothing meanwhile. One tha
 of memory, would look like one that was suspended with the batch unread. A mark in the shared memory outlasts
 it, and wakes nobody. That memory is never used for anything else, so a late write can spoil no sample.
 
-The word after each mark goes the other way: it is that trainer's lease (protocol/replica/main_role.py).
+Two words after each mark go the other way: that trainer's lease (protocol/replica/main_role.py), and until
+when its `close` may take it that the commit waits for a second node's check (protocol/round/checkers.py).
 """
 
 import numpy as np
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from headrace.core.host import Memory
 
-MOST_MARKS, MARK_BYTES = 512, 16
+MOST_MARKS, MARK_BYTES = 512, 24
 
 
 class CopyMarks:
@@ -27,7 +28,7 @@ class CopyMarks:
         if not self._free:
             return None
         offset = self._start + MARK_BYTES * self._free.pop()
-        self.lease(offset)[0] = 0.0
+        self.lease(offset).fill(0.0)
         return offset
 
     def take_back(self, offset: int | None) -> int:
@@ -35,9 +36,9 @@ class CopyMarks:
         if offset is None:
             return 0
         self._free.append(index := (offset - self._start) // MARK_BYTES)
-        return int(self._marks[2 * index])
+        return int(self._marks[MARK_BYTES // 8 * index])
 
     def lease(self, offset: int) -> NDArray[np.float64]:
-        """The word after the mark at this offset."""
+        """The two words after the mark at this offset."""
         word = (offset - self._start) // 8 + 1
-        return self._marks[word : word + 1].view(np.float64)
+        return self._marks[word : word + 2].view(np.float64)

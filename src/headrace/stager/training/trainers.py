@@ -248,8 +248,10 @@ class Trainers(Receiver):
 
     def _renew_lease(self, session: TrainerSession) -> None:
         if session.supply.mark is not None:
-            lease = self._marks.lease(session.supply.mark)
-            lease[0] = lease_until(session, float(lease[0]), self._view.facts, self._view.host.now())
+            lease, run, now = self._marks.lease(session.supply.mark), self._view.facts, self._view.host.now()
+            lease[0] = lease_until(session, float(lease[0]), run, now)
+            # It runs out, since the leader or this stager may stop while a version is unchecked.
+            lease[1] = now + run.lost_after_s if run.vote.is_unchecked(session.replica.leaving) else 0.0
 
     def on_assignment(self) -> None:
         view = self._view

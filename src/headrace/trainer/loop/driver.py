@@ -111,7 +111,8 @@ class ReplicaDriver(Generic[BatchT]):
         self._saving: Saving | None = None
         self._is_giving = False  # that save is for followers
         self._lease: NDArray[Any] | None = None  # in the stager's memory, while it is attached
-        self._last_lease = math.inf  # what is left of that, while it is not
+        self._last_lease = 0.0  # what is left of that, while it is not
+        self._has_had_lease = False  # a stager has only so many to lend
         self.why_put_back = ""  # the loop's error for that, which cannot be found a second time
 
     @property
@@ -141,9 +142,17 @@ class ReplicaDriver(Generic[BatchT]):
     @property
     def lease_until(self) -> float:
         """On the node's clock: see protocol/replica/main_role.py. Nobody takes over after the close."""
-        if self.machine.final is not None:
-            return math.inf
+        return self.granted_until if self._has_had_lease and self.machine.final is None else math.inf
+
+    @property
+    def granted_until(self) -> float:
+        """The lease as the stager wrote it, which is 0 unless the latest version names this trainer."""
         return self._last_lease if (lease := self._lease) is None else float(lease[0])
+
+    @property
+    def awaits_check_until(self) -> float:
+        """On the node's clock: a second node has yet to check the version that this trainer leaves with."""
+        return 0.0 if self._lease is None else float(self._lease[1])
 
     def could_count(self, batch: BatchT) -> bool:
         return self.machine.could_count(self.number_of(batch))
@@ -176,7 +185,7 @@ class ReplicaDriver(Generic[BatchT]):
         It may come between any two effects, so all that is held is let go, whatever the machine believes.
         """
         self._send, self._memory, self._copies = lambda *_: None, NOTHING, {}
-        self._last_lease, self._lease = math.inf if self.lease_until == math.inf else 0.0, None
+        self._last_lease, self._lease = math.inf if self.granted_until == math.inf else 0.0, None
         if self._saving:
             self._saving.cancel()
             self._saving = None
@@ -186,7 +195,8 @@ class ReplicaDriver(Generic[BatchT]):
 
     def on_message(self, message: Message, payload: Bytes) -> None:
         if isinstance(message, MainLease):
-            self._lease = self._memory[message.offset : message.offset + 8].view("f8")
+            self._lease = self._memory[message.offset : message.offset + 16].view("f8")
+            self._has_had_lease = True
             return
         if isinstance(message, Dismiss) and message.file:
             self.final_file = self._memory[message.file[0] : sum(message.file)]

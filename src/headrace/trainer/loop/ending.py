@@ -19,6 +19,7 @@ from contextlib import suppress
 from headrace.client.close_detector import latest_pointer
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Committed
+from headrace.core.settings.config import TrainingSettings
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Phase
 from headrace.core.transfer.files import transfer_time_s
@@ -144,8 +145,9 @@ def is_crashing() -> bool:
 class LeavingWait:
     """How long a trainer has waited for its commit, and whether that is too long."""
 
-    def __init__(self, timeout_s: float, state_bytes: int, node: str) -> None:
-        self._timeout_s, self._node = timeout_s + state_bytes / SLOWEST_SAVE_BYTES_S, node
+    def __init__(self, settings: TrainingSettings, state_bytes: int, node: str) -> None:
+        self._timeout_s, self._node = settings.leave_timeout_s + state_bytes / SLOWEST_SAVE_BYTES_S, node
+        self._longest_s = self._timeout_s + settings.wait_for_trainer_s
         self._looked_at, self._waited_s, self._alone_s = time.monotonic(), 0.0, 0.0
         self._complain_at_s = FIRST_COMPLAINT_S
         self._check_s = NO_LEADER_S + transfer_time_s(state_bytes)
@@ -158,11 +160,13 @@ class LeavingWait:
         self._read_at_s = self._waited_s + self._check_s
         return True
 
-    def why_give_up(self, version: int, has_stager: bool) -> str:
+    def why_give_up(self, version: int, has_stager: bool, awaits_check_until: float) -> str:
         """Empty while there is reason to wait."""
         before, self._looked_at = self._looked_at, time.monotonic()
         passed_s = min(self._looked_at - before, LONGEST_LOOK_S)
         self._waited_s += passed_s
+        if self._looked_at < awaits_check_until:  # the run waits for a validation there, so this does too
+            self._timeout_s = min(self._timeout_s + passed_s, self._longest_s)
         self._alone_s = 0.0 if has_stager else self._alone_s + passed_s
         advice = (
             "see `headrace status` for what the run waits for, or raise training.leave_timeout_s."

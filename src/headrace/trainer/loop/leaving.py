@@ -169,7 +169,7 @@ class Closer:
 
     def _await_commit(self) -> None:
         parts, driver, machine, link = self._parts, self._driver, self._driver.machine, self._link
-        wait = ending.LeavingWait(self._timeout_s, parts.replica.state_bytes, parts.node)
+        wait = ending.LeavingWait(parts.run.config.training, parts.replica.state_bytes, parts.node)
         driver.hands_off = self._access.is_model_in_use()
         is_crashing = ending.is_crashing()
         machine.departure.has_failed = is_crashing and not self.is_ok
@@ -189,7 +189,9 @@ class Closer:
                 link.disconnect()
             if machine.lacks_only_the_answer and self._has_looked(wait):
                 break
-            why = parts.team.agree(lambda: wait.why_give_up(machine.departure.version, link.is_up))
+            why = parts.team.agree(
+                lambda: wait.why_give_up(machine.departure.version, link.is_up, driver.awaits_check_until)
+            )
         if why and self._is_next_a_move():
             why = "another thread is using the model: have it step or skip its batch, or stop."
         ending.check_saved(parts.run, machine.departure, why, machine.has_version)

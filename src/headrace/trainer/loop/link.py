@@ -63,12 +63,12 @@ class StagerLink:
     def is_up(self) -> bool:
         return self._connection is not None
 
-    def holds_lease(self) -> bool:
-        """Whether no other trainer can have become the main one. It reads no message.
+    def holds_lease(self, until: float) -> bool:
+        """Whether no other trainer can have become the main one, by this lease. It reads no message.
 
         A stager that has died may be replaced at once, so its lease ends with its link.
         """
-        until, connection = self._driver.lease_until, self._connection
+        connection = self._connection
         if until == math.inf or connection is None or until < time.monotonic():
             return until == math.inf
         hang_ups = select.poll()

@@ -197,12 +197,11 @@ class Trainer:
     @property
     def is_main(self) -> bool:
         """Whether this is the one trainer that should log and save. False while its node is cut off."""
-        return (
-            self._team.is_captain
-            and self._decision.main == self.id
-            and not self._driver.machine.missed_the_end
-            and self._link.holds_lease()
-        )
+        driver, named = self._driver, self._decision.main
+        if not self._team.is_captain or driver.machine.missed_the_end or named not in (0, self.id):
+            return False
+        # A snapshot names nobody, as when a validation has outlasted the log or the run. Its stager knows.
+        return self._link.holds_lease(driver.lease_until if named else driver.granted_until)
 
     @property
     def metrics(self) -> dict[str, float]:
