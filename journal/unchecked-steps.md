@@ -57,6 +57,8 @@ Roles were started by hand in network namespaces, on crowded cores. A step hook 
 | Of three nodes, the main trainer validated across the close, and nobody saved. | It loaded the last checkpoint, which names nobody, while the others knew that it had the role. Before, a long validation had lost it the role. | After a snapshot the lease alone tells. The role moves only to a contributor, so no snapshot that it can load is from before its turn. |
 | Of two nodes, `close()` raised while the other validated. | It waited `leave_timeout_s`, 300 s, for a commit that may wait 1,800. | That wait is not counted. The stager says so in the shared memory, as a time that runs out: a flag would have stayed set when the keepers died. |
 
+Once in six runs on crowded cores, an Accelerate trainer that woke just after the close raised "look its last gradient up in the ledger". By its log and the code, it had read its dismissal, then stepped a batch that its `Loader` had fetched ahead, and found its stager gone. Such a gradient is now missed. No test forces that order.
+
 **What held.** The wrong step was undone after a pause of the whole node, and after a restart of the leader. `status` named the node and the version in every wait that we looked at. A node that froze for good was given up, and training on then had its time.
 `is_main` came back after an outage of all keepers. Under Lightning, Accelerate and teams, one trainer had the role at the end.
 

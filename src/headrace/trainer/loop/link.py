@@ -241,7 +241,9 @@ class StagerLink:
         machine = self._driver.machine
         if not machine.has_version:
             raise HeadraceError(MISSED_THE_END)
-        return Dismiss(NO_VERDICT if machine.awaits_verdict else "", final=None)
+        # A dismissal settles the gradient that waits. A later one, from a batch fetched ahead, cannot count.
+        is_in_doubt = machine.awaits_verdict and not machine.dismissed
+        return Dismiss(NO_VERDICT if is_in_doubt else "", final=None)
 
     def _close_in_child(self) -> None:
         """A forked child's copy of the socket would hide this process's death from the stager."""
