@@ -63,12 +63,12 @@ class StagerLink:
     def is_up(self) -> bool:
         return self._connection is not None
 
-    def holds_lease(self) -> bool:
-        """Whether no other trainer can have become the main one. It reads no message.
+    def holds_lease(self, until: float) -> bool:
+        """Whether no other trainer can have become the main one, by this lease. It reads no message.
 
         A stager that has died may be replaced at once, so its lease ends with its link.
         """
-        until, connection = self._driver.lease_until, self._connection
+        connection = self._connection
         if until == math.inf or connection is None or until < time.monotonic():
             return until == math.inf
         hang_ups = select.poll()
@@ -241,7 +241,9 @@ class StagerLink:
         machine = self._driver.machine
         if not machine.has_version:
             raise HeadraceError(MISSED_THE_END)
-        return Dismiss(NO_VERDICT if machine.awaits_verdict else "", final=None)
+        # A dismissal settles the gradient that waits. A later one, from a batch fetched ahead, cannot count.
+        is_in_doubt = machine.awaits_verdict and not machine.dismissed
+        return Dismiss(NO_VERDICT if is_in_doubt else "", final=None)
 
     def _close_in_child(self) -> None:
         """A forked child's copy of the socket would hide this process's death from the stager."""
