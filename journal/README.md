@@ -17,7 +17,20 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**The open bugs** are in [the known issues](../README.md#known-issues), which is the only list of them.
+**The open bugs** are in [the README](../README.md#known-issues), if they lose something or give a wrong answer, and otherwise in [the known issues](../docs/known-issues.md).
+
+**What the cures for the known losses left, or cost:**
+
+| Subject | What is left | Entry |
+|---|---|---|
+| The main trainer | Its lease ends with its stager, so a script's own save can be skipped (1020). That is new. | [unchecked steps](unchecked-steps.md) |
+| Two nodes | A pause of one stops the other after a log of updates (8044). The check's R2 and R3 make no allowance for that. | [unchecked steps](unchecked-steps.md) |
+| `chance` | For a rank that is short of room it is a count, and no draw's odds (N99). One share for the three planners would end that. | [true chances](true-chances.md) |
+| Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
+| "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
+| A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
+| What cannot be detected | 1007, 1009, part of 3010, 3016, N18, N19 and N24 | [disks](undetectable-disks.md), [scripts](undetectable-scripts.md) |
+| Size | The cures were to remove more lines than they added, and did not: LINES | |
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 
@@ -35,8 +48,8 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** any GPU; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
-Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises, and can fail a sound ensemble for a documented `ring_full`. Its F7 and D5 excuse too much in an attached run, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+**Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises, and can fail a sound ensemble for a documented `ring_full`. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry
@@ -47,22 +60,23 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [several-runs](several-runs.md) |
-| Gradients | [streamed-round](streamed-round.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
+| Samples | [tickets](tickets.md), [true-chances](true-chances.md), [repeated-steps](repeated-steps.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [several-runs](several-runs.md) |
+| Gradients | [streamed-round](streamed-round.md), [unchecked-steps](unchecked-steps.md), [physical-units](physical-units.md), [frameworks-told](frameworks-told.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
-| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md) |
+| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [counting-copies](counting-copies.md) |
+| What cannot be detected | [undetectable-disks](undetectable-disks.md), [undetectable-scripts](undetectable-scripts.md) |
 | Network cards | [stripes](stripes.md) |
 | Resuming | [resuming](resuming.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
-| What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md) |
+| What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
-| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md) |
+| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [conda](conda.md) |
 | Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [excuses](excuses.md) |
-| Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
+| Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md) |
 | Slow nodes among crowded links | [crowded-links](crowded-links.md) |
 | A large grid under faults | [stale-statuses](stale-statuses.md) |
-| Scale | [control](control.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
+| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
