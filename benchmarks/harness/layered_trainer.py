@@ -17,7 +17,7 @@ from benchmarks.harness import layered
 from benchmarks.harness.model import digest
 from benchmarks.harness.records import Delivery, Desk, Moved, Notebook, Problem, Ready, Stepped, Weights
 from benchmarks.harness.samples import Verifier
-from benchmarks.harness.trainer import Part, unpack
+from benchmarks.harness.trainer import Part, batch_limits, unpack
 from benchmarks.harness.workload import Workload
 from headrace import Trainer
 
@@ -79,8 +79,11 @@ class Learner:
         self.note_weights(version)
         self._cpu_s = time.thread_time() - cpu_before_s
         loss = forward(layered.targets(training.layers, *self._key, self._number))
-        loss.backward()
+        self.backward(loss)
         return loss
+
+    def backward(self, loss: Tensor) -> None:
+        loss.backward()
 
     def note_weights(self, version: int) -> None:
         updates = layered.count_updates(self.model, RATE)
@@ -104,7 +107,7 @@ def train(desk: Desk, name: str, make: Callable[[Workload, Notebook, str], Learn
         **workload.training.trainer_options,
     )
     notebook.write(Ready(trainer.id))
-    for batch in trainer.batches(workload.training.batch):
+    for batch in trainer.batches(**batch_limits(workload)):
         loss = learner.compute(learner.model, trainer.version, len(batch), unpack(batch, workload))
         outcome = trainer.step(loss)
         learner.note_step(outcome.status, outcome.version)

@@ -104,6 +104,8 @@ class Training(Section, frozen=True):
     slow_factor: Positive = 1.0  # how many times as long a slow trainer computes
     noise: NotNegative = 0.0  # the sigma of a log-normal factor, with mean 1, on each batch's compute
     accumulate: Count | None = None  # Headrace's loop accumulates for the usual time of so many batches
+    at_step: bool = False  # for uneven/learner.py: no hook sees a gradient before `step`
+    hooked: bool = False  # for the same: the optimizer has a hook, which only reads
 
     def __post_init__(self) -> None:
         if self.trainer_options and not self.layers:

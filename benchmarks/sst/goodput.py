@@ -5,14 +5,16 @@ Every step that ends inside the window counts, as if a checkpoint had been taken
 
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from benchmarks.harness.causes import account_for_logs
 from benchmarks.harness.drive import NOTICE_S
 from benchmarks.harness.evidence import Notebooks, gather_trainers, join
-from benchmarks.harness.faults import Saboteur
+from benchmarks.harness.faults import Saboteur, Strike
 from benchmarks.harness.records import Call, Desk
 from benchmarks.harness.samples import Contents
 from benchmarks.harness.watcher import Sweep, Watcher
@@ -21,29 +23,42 @@ from benchmarks.sst.launch import PeerRun, Tuning
 
 
 def can_run(workload: Workload) -> bool:
-    """DDP does not outlive a kill, and the peer has no feeders, stagers or keepers to pause."""
+    """Plain DDP does not outlive a kill, and the peer has no feeders, stagers or keepers to pause."""
     return all(f.action == "pause" and f.role in ("rank", "trainer", "node") for f in workload.faults)
 
 
-def measure(workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
+def measure(
+    workload: Workload,
+    directory: Path,
+    tuning: Tuning,
+    roles: Sequence[str] = ("benchmarks.sst.roles",),
+    launcher: type[PeerRun] = PeerRun,
+) -> dict[str, Any]:
+    """`roles` is the module of the ranks and trainers, and its first arguments."""
     desk = Desk(directory.resolve())
     desk.set_up(workload)
-    with PeerRun(desk, ["benchmarks.sst.roles"], tuning) as run, Watcher(run.pids) as watcher:
+    with launcher(desk, list(roles), tuning) as run, Watcher(run.pids) as watcher:
         run.await_start()
         opens_at = time.monotonic() + NOTICE_S
         desk.announce(opens_at)
-        Saboteur(workload, run).play(opens_at)
+        saboteur = Saboteur(workload, run)
+        saboteur.play(opens_at)
         failed = run.failures()
-    return summarize(workload, desk.notebooks(), opens_at, watcher.sweeps, failed)
+    return summarize(workload, desk.notebooks(), opens_at, watcher.sweeps, failed, saboteur.strikes)
 
 
 def summarize(
-    workload: Workload, notebooks: Notebooks, opens_at: float, sweeps: list[Sweep], failed: list[str]
+    workload: Workload,
+    notebooks: Notebooks,
+    opens_at: float,
+    sweeps: list[Sweep],
+    failed: list[str],
+    strikes: Sequence[Strike] = (),
 ) -> dict[str, Any]:
     """`failed` is what is known to have gone wrong already."""
     closes_at = opens_at + workload.seconds
     trainers = gather_trainers(notebooks)
-    offers = [o for trainer in trainers for o in trainer.offers if o.step and o.step.ended <= closes_at]
+    offers = [o for trainer in trainers for o in trainer.offers if o.version and o.step.ended <= closes_at]
     fresh = join(offer.fresh_keys for offer in offers)
     used = np.unique(fresh)
 
@@ -71,5 +86,6 @@ def summarize(
         "median_wait_ms": median_ms([step.served - step.asked for step in steps]),
         "median_compute_ms": median_ms([step.offered - step.served for step in steps]),
         "median_step_ms": median_ms([step.ended - step.offered for step in steps]),
+        "time_by_cause": account_for_logs(workload, trainers, opens_at, closes_at, strikes),
         "failures": failed,
     }

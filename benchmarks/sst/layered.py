@@ -16,23 +16,30 @@ from benchmarks.harness.gloo import choose_congestion_control, wrap_in_ddp
 from benchmarks.harness.layered_trainer import Learner
 from benchmarks.harness.records import Desk, Ready
 from benchmarks.harness.trainer import Part
+from benchmarks.harness.workload import Workload
 from benchmarks.sst.launch import START_PATIENCE_S, Tuning
 from benchmarks.sst.loader import Loader
+from benchmarks.sst.pieces import Piece
 
 LIGHTHOUSE_PORT = 7400
 
 
 def batches(desk: Desk, number: int, loader: Loader) -> Iterator[tuple[int, list[Part]]]:
     """Each with its size. The trainer counts as ready once it asks for the first."""
-    kinds, no_incarnations = desk.workload().kinds, np.empty(0, np.uint64)
+    workload = desk.workload()
     loader.await_streams()
     desk.notebook(f"trainer-{number}").write(Ready(number))
     for batch in loader.batches():
-        parts = [
-            Part(p.kind, p.keys, no_incarnations, np.arange(len(p.keys)) < fresh, p.fields(kinds))
-            for p, fresh in batch
-        ]
-        yield sum(len(part.keys) for part in parts), parts
+        yield sized(batch, workload)
+
+
+def sized(batch: list[tuple[Piece, int]], workload: Workload) -> tuple[int, list[Part]]:
+    no_incarnations = np.empty(0, np.uint64)
+    parts = [
+        Part(p.kind, p.keys, no_incarnations, np.arange(len(p.keys)) < fresh, p.fields(workload.kinds))
+        for p, fresh in batch
+    ]
+    return sum(len(part.keys) for part in parts), parts
 
 
 def with_ddp(desk: Desk, number: int, loader: Loader, learner: Learner, halved: bool = False) -> None:

@@ -46,12 +46,19 @@ class Loader:
 
     def batches(self) -> Iterator[list[tuple[Piece, int]]]:
         """For each kind, its samples and how many of the first are fresh. Valid until the next batch."""
+        return (self.read(*where) for where in self.filled())
+
+    def filled(self) -> Iterator[tuple[int, list[tuple[int, int]]]]:
+        """Where each batch lies, for `read`. Asking for the next gives its room back."""
         for slot in range(SLOTS):
             self._pipe.send(slot)
         while True:
             slot, places = self._pipe.recv()
-            yield [(Piece.read(self._kinds, self._slots[slot, at:]), fresh) for at, fresh in places]
+            yield slot, places
             self._pipe.send(slot)
+
+    def read(self, slot: int, places: list[tuple[int, int]]) -> list[tuple[Piece, int]]:
+        return [(Piece.read(self._kinds, self._slots[slot, at:]), fresh) for at, fresh in places]
 
 
 class Buffer:

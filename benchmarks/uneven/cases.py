@@ -8,6 +8,28 @@ _RAGGED, _LARGE, _JITTER = "uneven.toml", "uneven-large.toml", "uneven-jitter.to
 _SINGLE = {"training": {"batch": 1, "compute_ms": 500}}
 _FOUR = {"trainers": 4, "stagers": 4, "noise": 0, "checkpoint_every_s": 3600}
 _ROOMY = {"staging": {"unseen_mb": 512}}
+_MID = "uneven-mid.toml"
+_HEAVY = {
+    # 32 KB on average. One sample in 900 is more than a full batch, and the largest is two and a half.
+    "kinds": [
+        {
+            "name": "particles",
+            "share": 1.0,
+            "mean_rows": 1024,
+            "rows_sigma": 1.5,
+            "fields": [
+                {"name": "xv", "dtype": "float32", "shape": [6]},
+                {"name": "tag", "dtype": "int64", "shape": []},
+            ],
+        }
+    ],
+    "training": {"by_bytes": True, "at_step": True},
+}
+_HOOKED = {"training": {"noise": 0.3, "hooked": True}}
+_KILLS = [
+    {"action": "kill", "role": role, "first_s": first_s, "every_s": 45, "for_s": 1}
+    for role, first_s in (("trainer", 4), ("node", 19), ("active_keeper", 34))
+]
 CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "calm": (_RAGGED, {}),
     "peer": (_RAGGED, {}),
@@ -49,7 +71,14 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
             "settings": _ROOMY,
         },
     ),
+    "heavy": (_MID, _HEAVY),
+    "heavy_peer": (_MID, _HEAVY),
+    "hooked": (_MID, _HOOKED),
+    "hooked_peer": (_MID, _HOOKED),
+    "churning": (_MID, {"faults": _KILLS}),
+    "churning_peer": (_MID, {"faults": _KILLS[:2]}),  # DDP has no leader
 }
+MID_CASES = [case for case, (file, _) in CASES.items() if file == _MID]
 QUICK_CASES = [case for case, (file, _) in CASES.items() if file == _RAGGED]
 
 

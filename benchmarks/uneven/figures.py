@@ -9,7 +9,6 @@ from benchmarks.harness.evidence import Evidence, Offer, join
 from benchmarks.harness.figures import goodput_bytes_s
 from benchmarks.harness.samples import Contents, Keys, key_part
 from benchmarks.overload import excess_variation
-from benchmarks.uneven.accounts import account
 
 SIZE_BINS = 8
 AFTER_RESTART_S = 10.0
@@ -169,7 +168,6 @@ def diagnostics(evidence: Evidence) -> dict[str, object]:
         "missed, by trainer": [
             by_trainer[name]["missed"] for name in sorted(by_trainer, key=lambda n: int(n[8:]))
         ],
-        "time, as shares": account(evidence.trainers, evidence.opens_at, evidence.workload.seconds),
         "busy share": round(busy_share(evidence), 3),
         "discarded share": round(discarded_share(evidence), 3),
     }

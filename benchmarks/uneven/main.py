@@ -18,6 +18,12 @@ The workloads, workloads/uneven*.toml, and this way of measuring them are frozen
   late_start      a first batch that takes 60 s: late_start_dropped
   first_step      134 MB a rank and step, with no memory reserved: first_step_block_ratio
 
+  heavy      32 M parameters, a heavy tail of sizes, and a gradient that is known only at `step`: heavy_share
+  hooked     the same model, a spread of 0.3, and a hook on the optimizer that only reads: hooked_share
+  churning   the same model, and a trainer, a node or the leader is killed every 15 s: churning_share
+  heavy_peer, hooked_peer, churning_peer   the same through SST into DDP: heavy_peer_ratio, and so on
+  These six also give held_out_loss. A gain in a share counts only if that is no higher.
+
 Every sample's bytes, the ledger's accounts and the audit are checked. A figure that was not measured is null.
 """
 
@@ -33,22 +39,28 @@ from msgspec.structs import replace
 
 from benchmarks import sst
 from benchmarks.harness import figures as harness_figures
-from benchmarks.harness.drive import ROOT, run_workload
+from benchmarks.harness.causes import time_by_cause
+from benchmarks.harness.drive import ROOT, Setting, run_workload
+from benchmarks.harness.records import Desk
 from benchmarks.harness.trainer import batch_limits
 from benchmarks.harness.workload import MB, Workload
 from benchmarks.sst import goodput as peer
 from benchmarks.sst.launch import Tuning
+from benchmarks.sst.restarts import RestartingRun
 from benchmarks.uneven import figures, rejoin
-from benchmarks.uneven.cases import CASES, QUICK_CASES, workload_of
+from benchmarks.uneven.cases import CASES, MID_CASES, QUICK_CASES, workload_of
+from benchmarks.uneven.learner import held_out_loss
 from check.judge.measured import failures
 
 QUICK_S = 30.0
+MID_ROLES = "benchmarks.uneven.roles"
 DRAIN_STEPS = 5  # longer than a sample may wait. What is still unseen then is dropped, and so is not used.
 AT_LEAST = {
     "goodput_share": 0.8,
     "peer_ratio": 1.74,
     "churn_kept": 0.88,
     "starved_busy_share": 0.8,
+    "heavy_peer_ratio": 2,
     "large_share": 0.85,
     "jitter_share": 0.85,
     "burst_share": 0.85,
@@ -67,6 +79,11 @@ AT_MOST = {
 }
 
 
+class MidSetting(Setting):
+    def __init__(self) -> None:
+        self.trainer = [MID_ROLES, "headrace"]
+
+
 def run_case(
     case: str, workload: Workload, directory: Path, tuning: Tuning, trace_to: Path | None = None
 ) -> dict[str, Any]:
@@ -75,9 +92,13 @@ def run_case(
     if case.endswith("peer"):
         if not sst.INSTALLED:
             return {"skipped": "the `peers` extra is not installed", "failures": []}
-        return peer.measure(workload, directory, tuning)
+        if case not in MID_CASES:
+            return peer.measure(workload, directory, tuning)
+        result = peer.measure(workload, directory, tuning, [MID_ROLES, "peer"], RestartingRun)
+        return result | learnt(workload, directory, result["versions"])
     drain_s = DRAIN_STEPS * workload.simulation.step_s
-    evidence = run_workload(workload, directory, drain_s=drain_s, trace_to=trace_to)
+    setting = MidSetting() if case in MID_CASES else None
+    evidence = run_workload(workload, directory, drain_s=drain_s, trace_to=trace_to, setting=setting)
     for label, value in (harness_figures.diagnostics(evidence) | figures.diagnostics(evidence)).items():
         print(f"  {label:28}{value}")
     goodput = harness_figures.goodput_bytes_s(evidence)
@@ -85,6 +106,9 @@ def run_case(
     match case:
         case "large" | "single" | "accumulate":
             goodput = figures.replayed_goodput_bytes_s(evidence)
+        case "heavy" | "hooked" | "churning":
+            goodput = figures.replayed_goodput_bytes_s(evidence)
+            own = learnt(workload, directory, max((offer.version for offer in evidence.counted()), default=0))
         case "burst":
             own["burst_share"] = round(figures.burst_share(evidence), 3)
         case "late_start":
@@ -101,7 +125,16 @@ def run_case(
         "p99_wait_steps": round(float(np.percentile(waits, 99)), 2) if len(waits) else None,
         "busy_share": round(figures.busy_share(evidence), 3),
         "trainer_biases": figures.biases_after_restarts(evidence),
+        "time_by_cause": time_by_cause(evidence),
         "failures": failures(evidence),
+    }
+
+
+def learnt(workload: Workload, directory: Path, version: int) -> dict[str, Any]:
+    """`version` is the last that was made inside the window."""
+    return {
+        "versions": version,
+        "held_out_loss": held_out_loss(workload, Desk(directory).notebooks(), version),
     }
 
 
@@ -139,6 +172,9 @@ def summarize(results: dict[str, dict[str, Any]]) -> dict[str, Any]:
         "late_start_dropped": of("late_start", "late_start_dropped"),
         "first_step_block_ratio": of("first_step", "first_step_block_ratio"),
     }
+    for case in ("heavy", "hooked", "churning"):
+        summary[f"{case}_share"] = of(case, "goodput_share")
+        summary[f"{case}_peer_ratio"] = peer_ratio(case, f"{case}_peer")
     missed = [
         figure
         for figure, value in summary.items()
@@ -150,7 +186,10 @@ def summarize(results: dict[str, dict[str, Any]]) -> dict[str, Any]:
         "promises_held": not failed,
         "failures": failed,
         "skipped": {case: result["skipped"] for case, result in results.items() if "skipped" in result},
-        "goodput_mb_s": {case: r["goodput_mb_s"] for case, r in results.items() if "goodput_mb_s" in r},
+        **{
+            figure: {case: result[figure] for case, result in results.items() if figure in result}
+            for figure in ("goodput_mb_s", "versions", "held_out_loss", "time_by_cause")
+        },
     }
 
 

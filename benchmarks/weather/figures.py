@@ -4,7 +4,9 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.harness.causes import account_for_logs
 from benchmarks.harness.evidence import TrainerLog
+from benchmarks.harness.faults import Strike
 from benchmarks.harness.samples import Contents
 from benchmarks.harness.workload import MB
 from benchmarks.weather.machine import Trial
@@ -57,6 +59,17 @@ def by_stretch(trial: Trial, trainers: list[TrainerLog], opens_at: float, histor
         }
         found[stretch.name] = {name: round(float(value), 3) for name, value in figures.items()}
     return found
+
+
+def causes_by_stretch(
+    trial: Trial, trainers: list[TrainerLog], opens_at: float, strikes: list[Strike], history: set[int]
+) -> Stretches:
+    return {
+        s.name: account_for_logs(
+            trial.workload, trainers, opens_at + s.at_s, opens_at + s.end_s, strikes, history
+        )
+        for s in trial.stretches
+    }
 
 
 def fleet_share(stretches: Stretches) -> float | None:

@@ -106,6 +106,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     if missing := sorted({name for _, system in pairs for name in NEEDS[system] if not find_spec(name)}):
         raise SystemExit(f"Install the `peers` extra for {' and '.join(missing)}, or name other --systems.")
     directory, sound, failures = new_directory("weather", options.under), {}, []
+    causes = {}
     for (case, system), trial in trials.items():
         print(f"Running {case} on {system} for {trial.workload.seconds:g} s", flush=True)
         result = measure(trial, own := directory / f"{case}-{system}")
@@ -116,6 +117,7 @@ def main(argv: list[str]) -> dict[str, Any]:
             print(f"FAILED {failures[-1]}", flush=True)
         if not result["failures"]:
             sound[case, system] = result["stretches"]
+            causes[f"{case}_{system}"] = result["time_by_cause"]
             if not options.keep:
                 shutil.rmtree(own)
     if not failures and not options.keep:
@@ -126,6 +128,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         if case != "grey"
     }
     return {
+        "time_by_cause": causes,
         "shares": shares,
         **headline(sound),
         "thin_wire": plan("thin", "headrace", options).workload.settings["training"]["wire_dtype"],

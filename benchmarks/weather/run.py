@@ -18,8 +18,7 @@ from benchmarks.harness.records import Desk
 from benchmarks.harness.watcher import Watcher
 from benchmarks.sst.goodput import summarize
 from benchmarks.sst.launch import PeerRun, Tuning
-from benchmarks.weather.causes import causes
-from benchmarks.weather.figures import by_stretch
+from benchmarks.weather.figures import by_stretch, causes_by_stretch
 from benchmarks.weather.machine import Machine, Trial
 from benchmarks.weather.means import wrong_means
 from benchmarks.weather.roles import LIGHTHOUSE
@@ -29,7 +28,7 @@ DRAIN_S = 1.0
 
 
 def measure(trial: Trial, directory: Path) -> dict[str, Any]:
-    """The figures of each of its `stretches`, and its `failures`."""
+    """The figures of each of its `stretches`, their `time_by_cause`, and its `failures`."""
     directory.mkdir()
     (directory / "trial.json").write_bytes(msgspec.json.encode(trial))
     if code := nodes.run_privately("benchmarks.weather.run", str(directory)):
@@ -43,9 +42,6 @@ def run_headrace(trial: Trial, desk: Desk, machine: Machine) -> dict[str, Any]:
     for label, value in diagnostics(evidence).items():
         print(f"  {label:28}{str(value)[:200]}")
     names, history = {o.trainer: t.name for t in evidence.trainers for o in t.offers}, evidence.claims.history
-    for stretch in trial.stretches:
-        shares = causes(workload, stretch, evidence.trainers, evidence.opens_at, history)
-        print(f"  time in {stretch.name:20}", *(f"{name}={share}" for name, share in shares.items()))
     # The ledger's word for who is in a version is held to the trainers' by `failures`.
     versions = {
         v.version: [
@@ -57,6 +53,9 @@ def run_headrace(trial: Trial, desk: Desk, machine: Machine) -> dict[str, Any]:
     narrow = workload.settings.get("training", {}).get("wire_dtype", "float32") != "float32"
     return {
         "stretches": by_stretch(trial, evidence.trainers, evidence.opens_at, history),
+        "time_by_cause": causes_by_stretch(
+            trial, evidence.trainers, evidence.opens_at, evidence.strikes, history
+        ),
         "failures": [*failures(evidence), *wrong_means(workload, desk.notebooks(), versions, narrow)],
     }
 
@@ -88,6 +87,7 @@ def run_peer(trial: Trial, desk: Desk, machine: Machine) -> dict[str, Any]:
     failed += wrong_means(workload, notebooks, whole, narrow=trial.system == "ddp_half")
     return {
         "stretches": by_stretch(trial, trainers, opens_at, set(versions)),
+        "time_by_cause": causes_by_stretch(trial, trainers, opens_at, strikes, set(versions)),
         "failures": summarize(workload, notebooks, opens_at, watcher.sweeps, failed)["failures"],
     }
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, changed, load_workload
 from benchmarks.sst.launch import Tuning
-from benchmarks.uneven.cases import workload_of
+from benchmarks.uneven.cases import MID_CASES, workload_of
 from benchmarks.uneven.main import run_case, summarize
 
 FROZEN = load_workload(WORKLOADS / "uneven.toml")
@@ -84,3 +84,38 @@ def test_every_trainer_is_timed_after_a_crash_of_everything(tmp_path):
         pytest.skip(result["skipped"])
     assert result["failures"] == []
     assert len(result["loaded_s"]) == 2 and min(result["loaded_s"]) > 0
+
+
+def tiny(case):
+    """The case's own samples and switches, on three small trainers. Its kills come 2 s apart."""
+    workload = workload_of(case)
+    faults = [replace(fault, first_s=1 + 2 * n, for_s=0.2) for n, fault in enumerate(workload.faults)]
+    training = {"trainers": 3, "stagers": 3, "parameters": 200_000, "layers": 2, "batch": 4, "compute_ms": 50}
+    changes = {"simulation": {"ranks": 2, "feeders": 1, "step_s": 0.5}, "training": training}
+    if faults:
+        return replace(changed(workload, changes), seconds=7, faults=tuple(faults))
+    return replace(changed(workload, changes), seconds=3, keepers=1)
+
+
+def test_the_mid_size_workloads_are_what_they_say():
+    heavy, hooked, churning = map(workload_of, ("heavy", "hooked", "churning"))
+    batches = heavy.kinds[0].lengths() * heavy.kinds[0].row_bytes / heavy.batch_bytes
+    assert 1 / (batches > 1).mean() == pytest.approx(900, rel=0.15)
+    assert batches.max() == pytest.approx(2.5, rel=0.05)
+    times_s = [hooked.compute_s(0, n, hooked.training.batch, 0) for n in range(2000)]
+    assert np.log(times_s).std() == pytest.approx(0.3, rel=0.05)
+    kills_s = sorted(at for f in churning.faults for at in np.arange(f.first_s, 90, f.every_s))
+    assert np.diff(kills_s).tolist() == [15] * 5
+
+
+@pytest.mark.parametrize("case", MID_CASES)
+def test_a_mid_size_case_learns_and_accounts_for_all_of_its_time(tmp_path, case):
+    if case.endswith("peer"):
+        pytest.importorskip("adios2")
+    summary = summarize({case: run_case(case, tiny(case), tmp_path, Tuning(64))})
+    assert summary["failures"] == []
+    assert 0 < summary["held_out_loss"][case] <= 1
+    assert case.endswith("peer") or 0 <= summary[f"{case}_share"] <= 1
+    causes = summary["time_by_cause"][case]
+    assert sum(causes.values()) == pytest.approx(1, abs=0.001)
+    assert (causes["outages"] > 0) == case.startswith("churning")
