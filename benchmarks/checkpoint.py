@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 import headrace
 from benchmarks.harness import figures
+from benchmarks.harness.causes import time_by_cause
 from benchmarks.harness.drive import (
     LAYERED_TRAINER,
     RANK,
@@ -111,6 +112,7 @@ def cost(parameters: int, trainers: int, seconds: float, directory: Path) -> dic
         "rounds_without_s": [round(ended - began, 2) for _, began, ended, _ in rounds_of(without)],
         "missed_gradients": sum(bool(o.step and o.step.status != "applied") for o in evidence.offers),
         "max_sockets": max(figures.peak_sockets(evidence).values()),
+        "time_by_cause": {"with": time_by_cause(evidence), "without": time_by_cause(without)},
         "failures": failures(evidence) + failures(without),
     }
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from benchmarks import sst
 from benchmarks.harness import figures
+from benchmarks.harness.causes import time_by_cause
 from benchmarks.harness.drive import add_directory_options, new_directory, run_workload
 from benchmarks.harness.evidence import Evidence
 from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload, parse_options
@@ -41,6 +42,7 @@ def summarize(evidence: Evidence) -> dict[str, Any]:
         "ideal_mb_s": round(ideal / MB, 2),
         "versions": len(figures.version_times(evidence)),
         "participation": round(figures.participation(evidence), 3),
+        "time_by_cause": time_by_cause(evidence),
         "selection_bias": figures.selection_bias(evidence),
         "seconds": workload.seconds,
         "faults": len(evidence.strikes),

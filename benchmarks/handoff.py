@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.harness.causes import time_by_cause
 from benchmarks.harness.drive import ROOT, START_PATIENCE_S, new_directory, run_workload
 from benchmarks.harness.evidence import Evidence, join
 from benchmarks.harness.records import Desk, sleep_until
@@ -85,6 +86,7 @@ def measure(workload: Workload, directory: Path) -> dict[str, Any]:
         "healthy_ms": [blocked_ms[step] for step in HEALTHY],
         "paused_ms": [blocked_ms[step] for step in PAUSED],
         "dead_ms": [blocked_ms[step] for step in DEAD],
+        "time_by_cause": time_by_cause(evidence),
         "failures": failed,
     }
 
@@ -110,6 +112,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         "copy_ratio": max(run["copy_ratio"] for run in runs.values()),
         "max_block_ms": max(run["max_block_ms"] for run in runs.values()),
         "copy_ratio_by_ranks": {ranks: run["copy_ratio"] for ranks, run in runs.items()},
+        "time_by_cause": {ranks: run["time_by_cause"] for ranks, run in runs.items()},
         "promises_held": not any(run["failures"] for run in runs.values()),
         "step_mb": options.step_mb,
         "size": options.size,

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from benchmarks.harness.causes import time_by_cause
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.evidence import Evidence, join
 from benchmarks.harness.figures import used_keys
@@ -107,6 +108,7 @@ def measure(workload: Workload) -> dict[str, Any]:
     evidence = run_workload(workload, directory)
     warm_at = evidence.opens_at + WARM_UP * workload.seconds
     result: dict[str, Any] = {"shed_at_source": shed_at_source(evidence), "failures": failures(evidence)}
+    result["time_by_cause"] = time_by_cause(evidence)
     if evidence.strikes:  # once the dead trainers' memory has gone, and the buffers have filled
         result["memory"] = memory(evidence, evidence.strikes[0].began + 10, evidence.strikes[0].ended)
     else:
@@ -145,6 +147,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         "trainer_bias": max(worst for result in trained for *_, worst in result["trainer_bias"].values()),
         "selection_bias": max(max(result["selection_bias"].values()) for result in trained),
         "shed_at_source": min(result["shed_at_source"] for result in results.values()),
+        "time_by_cause": {name: result["time_by_cause"] for name, result in results.items()},
         "promises_held": not any(result["failures"] for result in results.values()),
         "seconds": options.seconds,
     }

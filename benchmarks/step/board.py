@@ -24,6 +24,7 @@ BATCH = np.dtype(
         ("weights", "u8"),  # names the file with one period of the weights at `base`
         ("spread", "f8"),  # the most that any weight differed from its place in that period
         ("committed", "i8"),
+        ("offered", "f8"),  # when its last layer's gradient was done
     ]
 )
 TRAINER = np.dtype(

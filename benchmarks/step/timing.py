@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -9,15 +10,31 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from benchmarks.step.board import Board
+from benchmarks.harness.causes import Turn, account
+from benchmarks.step.board import MISSED, Board
 from benchmarks.step.runs import Run
 
 
 def version_gaps_ms(board: Board, first: int, last: int) -> NDArray[np.float64]:
     """From `first` to `last`. A version's time is when the median contributor's step returned."""
+    return 1000 * np.diff(_version_times(board, range(first, last + 1)))
+
+
+def _version_times(board: Board, versions: Iterable[int]) -> list[float]:
     applied = board.applied()
-    times = [np.median(applied["ended"][applied["version"] == v]) for v in range(first, last + 1)]
-    return 1000 * np.diff(times)
+    return [np.median(applied["ended"][applied["version"] == version]) for version in versions]
+
+
+def time_by_cause(run: Run, first: int, last: int) -> dict[str, float]:
+    def turn(batch: np.void) -> Turn:
+        began, offered = batch["began"], batch["offered"]
+        due = offered if run.setup.real_rows else began + run.setup.compute_ms / 1000
+        return Turn(
+            began, due, offered, batch["ended"], None if batch["version"] == MISSED else batch["version"]
+        )
+
+    trainers = [[*map(turn, run.board.finished(trainer))] for trainer in run.board.present()]
+    return account(trainers, *_version_times(run.board, (first, last)))
 
 
 def time_versions(run: Run) -> dict[str, Any]:
@@ -39,6 +56,7 @@ def time_versions(run: Run) -> dict[str, Any]:
         "max_ms": round(float(gaps_ms.max()), 1),
         "participation": round(participation, 3),
         "full_ms": round(float(gaps_ms.mean()) / participation, 1),
+        "time_by_cause": time_by_cause(run, first, last),
         "cpu_ms_a_version": {role: round(1000 * s / setup.rounds) for role, s in sorted(cpu_s.items())},
         "others_cores": round(max(0.0, others_s) / elapsed_s, 1),  # spoils the run if it is large
     }

@@ -32,6 +32,7 @@ class RealProducts:
 
     def __init__(self, rows: int, width: int) -> None:
         self._activations = torch.randn(rows, width)
+        self.busy_until = 0.0
 
     def schedule(self, began: float, compute_s: float) -> None:
         pass
@@ -44,6 +45,7 @@ class RealProducts:
         self._activations @ weight.T
         gradient = self._activations.T @ self._activations
         fill(gradient)
+        self.busy_until = time.monotonic()
         return gradient
 
 
@@ -89,10 +91,11 @@ class Loop:
         self._device.schedule(began + late_s, self.setup.compute_ms / 1000)
         period, spread = fold(self.model)
         weights = self._board.keep_weights(period)
-        self._own["batches"][number] = began, 0, base, MISSED, samples, weights, spread, committed
+        self._own["batches"][number] = began, 0, base, MISSED, samples, weights, spread, committed, 0
         self._own["begun"] = number + 1
         loss = forward(layered.targets(self.setup.layers, SEED, self.index, number))
         self.backward(loss)
+        self._own["batches"]["offered"][number] = self._device.busy_until
         return loss
 
     def backward_without_hooks(self, loss: Tensor) -> None:

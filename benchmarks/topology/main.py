@@ -22,6 +22,7 @@ import numpy as np
 import psutil
 
 import headrace
+from benchmarks.harness.causes import time_by_cause
 from benchmarks.harness.drive import add_directory_options, new_directory
 from benchmarks.harness.evidence import Claims, Evidence, Offer, gather_ranks, gather_trainers, join
 from benchmarks.harness.faults import Strike
@@ -256,7 +257,7 @@ def measure(trial: Trial, directory: Path) -> dict[str, Any]:
     print(f"{trial.trainers} trainers: up in {trial.start_s:.0f} s, closed in {trial.end_s:.0f} s;", figures)
     print(f"  cores {trial.cores}; etcd {trial.etcd_mb} MB; dropped {dict(evidence.claims.reasons)}")
     print(f"  {len(trial.crashes)} unplanned exits {trial.crashes[:3]}")
-    return figures
+    return figures | {"time_by_cause": time_by_cause(evidence)}
 
 
 def main(argv: list[str]) -> dict[str, Any]:
@@ -287,6 +288,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         "max_sockets": max(max(peaks.values()) for peaks in trial.sockets.values()),
         "version_rate_ratio": round(many["versions_s"] / few["versions_s"], 3) if few else None,
         "participation": many["participation"],
+        "time_by_cause": many["time_by_cause"],
         "promises_held": not failures,
         "trainers": trial.trainers,
         "feeders": FEEDERS_A_TRAINER * trial.trainers,

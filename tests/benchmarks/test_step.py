@@ -27,12 +27,15 @@ def test_a_tiny_instance_gives_its_ratios_and_checks_every_mean(tmp_path):
     del result["peers"]["plain_25m"]  # which has no means
     for run in *result["cases"].values(), *result["peers"].values():
         assert run["means_checked"] >= 10
+    for run in result["cases"]["general_25m"], result["peers"]["ddp_25m"]:
+        assert sum(run["time_by_cause"].values()) == pytest.approx(1, abs=0.001)
+        assert run["time_by_cause"]["computing"] > 0
     assert list(tmp_path.iterdir()) == []
 
 
 def write_batch(board, trainer, *fields):
     own = board.trainers[trainer]
-    own["batches"][own["begun"]] = fields
+    own["batches"][own["begun"]] = (*fields, 0)
     own["ready"], own["begun"], own["finished"] = 1, own["begun"] + 1, own["finished"] + 1
 
 

@@ -119,5 +119,6 @@ def test_a_tiny_run_feels_its_spells_and_passes_its_checks(tmp_path, system):
     trial = replace(trial, stretches=stretches, workload=replace(trial.workload, seconds=7))
     result = measure(trial, tmp_path / "run")
     assert result["failures"] == []
+    assert sum(result["time_by_cause"]["brief"].values()) == pytest.approx(1, abs=0.001)
     assert 0 < result["stretches"]["brief"]["share"] <= 1
     assert result["stretches"]["slow"]["healthy_rate"] <= 1 / (5 * 0.05)

@@ -157,7 +157,7 @@ def variation(got: Counter, among: Counter) -> float:
 
 
 def figures(workload: Workload, site: sites.Site, turns: list[Turn]) -> dict[str, float]:
-    """The time's shares are as in benchmarks/uneven/accounts.py. Sizes are over the mean offered."""
+    """The time's shares are as in journal/uneven.md. Sizes are over the mean offered."""
     puts, step_s = site.truth.puts, workload.simulation.step_s
     opens_at = min(put.at for put in puts.values())
     inside = [turn for turn in turns if turn.ended <= min(each.began for each in turns) + workload.seconds]
