@@ -5,7 +5,7 @@ the others kept 0.78 of their rate. The plan had been to replace the leader's pl
 
 ## Where the fleet's share went
 
-`benchmarks/weather/causes.py` now splits the trainers' time, and `headrace trace` gave the rest. This is one run of 60 s, on 20 cores of a 32-core EPYC while `grey` had the other 12.
+`benchmarks/weather/causes.py` (later `harness/causes.py`) now splits the trainers' time, and `headrace trace` gave the rest. This is one run of 60 s, on 20 cores of a 32-core EPYC while `grey` had the other 12.
 It kept 0.865 in calm and 0.795 in the weather. A calm round took 578 ms for 500 of compute.
 
 | Cause | What was seen | Of the ceiling | Now |
