@@ -1,13 +1,21 @@
 """The uneven benchmark's workload, and its cases on two trainers."""
 
+import os
+import signal
+import time
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.harness.evidence import gather_trainers
+from benchmarks.harness.records import Desk
 from benchmarks.harness.workload import WORKLOADS, changed, load_workload
+from benchmarks.rounds.site import await_that
 from benchmarks.sst.launch import Tuning
+from benchmarks.sst.restarts import RestartingRun
 from benchmarks.uneven.cases import MID_CASES, workload_of
-from benchmarks.uneven.main import run_case, summarize
+from benchmarks.uneven.main import MID_ROLES, run_case, summarize
 
 FROZEN = load_workload(WORKLOADS / "uneven.toml")
 SMALL = replace(
@@ -119,3 +127,26 @@ def test_a_mid_size_case_learns_and_accounts_for_all_of_its_time(tmp_path, case)
     causes = summary["time_by_cause"][case]
     assert sum(causes.values()) == pytest.approx(1, abs=0.001)
     assert (causes["outages"] > 0) == case.startswith("churning")
+
+
+def test_the_peer_gives_a_killed_trainers_successor_the_survivors_state(tmp_path):
+    pytest.importorskip("adios2")
+    desk = Desk(tmp_path)
+    desk.set_up(replace(tiny("churning_peer"), seconds=300))
+
+    def have_stepped(processes):
+        logs = gather_trainers(desk.notebooks())
+        return sum(sum(bool(offer.version) for offer in log.offers) >= 3 for log in logs) == processes
+
+    with RestartingRun(desk, [MID_ROLES, "peer"], Tuning(64)) as run:
+        run.await_start()
+        desk.announce(time.monotonic())
+        await_that(lambda: have_stepped(3), "three steps of each trainer")
+        run.hold("trainer-0")
+        os.kill(run.pid("trainer-0"), signal.SIGKILL)
+        run.release("trainer-0")
+        await_that(lambda: have_stepped(4), "three steps of the successor")
+    logs = gather_trainers(desk.notebooks())
+    assert max(log.weights[0].version for log in logs) >= 3
+    states = {(weights.version, weights.digest) for log in logs for weights in log.weights}
+    assert len(states) == len(dict(states))
