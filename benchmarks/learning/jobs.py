@@ -43,7 +43,7 @@ def progress_of(directory: Path, mode: str = "r+") -> np.memmap:
     return np.memmap(directory / "progress", np.int64, mode, shape=(2,))
 
 
-def rank(job: Job, progress: np.memmap) -> None:
+def rank(job: Job, progress: np.memmap, may_end: Callable[[], bool] = lambda: True) -> None:
     with headrace.Producer() as out:
         plasma = Plasma(job.seed, out.rank, RANKS)
         wait_for_trainers(job.nodes)
@@ -51,6 +51,8 @@ def rank(job: Job, progress: np.memmap) -> None:
             deadline = time.monotonic() + PATIENCE_S
             while progress[VERSION] < (step - 2) * ROUNDS_PER_STEP and time.monotonic() < deadline:
                 time.sleep(0.002)
+            while step == job.stop - 1 and not may_end():
+                time.sleep(0.05)
             put_step(out, plasma, step, job.steps)
             progress[STEP] = step
 
@@ -126,7 +128,7 @@ def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
         "reported_loss_error": reported_error("requeue"),
         "last_reported_loss_error": reported_error("requeue", "held_out_loss"),
         "unsaved_reported_loss_error": reported_error("unsaved"),
-        "jobs_promises_held": not any(ledger.audit() for ledger in ledgers.values()),
+        "jobs_promises_held": not any(ledger.audit() or ledger.unproven() for ledger in ledgers.values()),
         "jobs_rounds": {name: ledger.committed for name, ledger in ledgers.items()},
         "loss_by_third": thirds,
     }

@@ -142,12 +142,14 @@ class Rank:
         self.put(
             "rows",
             n,
+            None,
             x=(x, np.asfortranarray(x), np.repeat(x, 2, 2)[:, :, ::2])[self.step % 3],
             tail=headrace.Ragged(
                 np.concatenate([np.zeros(0, np.int16), *tails]), np.cumsum([0, *map(len, tails)])
             ),
             mark=np.tile(data.MARK, (n, 1)),
             pad=data.padding(self.salt, self.step, index, self.mix["pad_kb"]),
+            **({"own": np.zeros((n, 1 + self.job["slot"]))} if self.mix["shapes"] else {}),
         )
 
     def put_wrongly(self) -> None:
@@ -173,7 +175,7 @@ class Rank:
 
     def run(self) -> None:
         episodes = racing = 0
-        steps = self.mix["member_steps"] if self.mix["members"] else None
+        steps = self.job["steps"]
         while True:
             order = self.orders.take()
             with contextlib.suppress(KeyboardInterrupt):

@@ -6,6 +6,7 @@ The truth is the rank's receipts and the formula of its values. The ledger's par
 from collections import Counter, defaultdict
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from headrace.core.columns import Columns, parse_schema
 from headrace.core.messages import FeederAssignment
 from headrace.core.samples import Permutation
 from headrace.core.settings.config import MB, Config
+from headrace.core.settings.run import Run
 from headrace.core.stored.records import (
     Doubted,
     Dropped,
@@ -26,7 +28,8 @@ from headrace.core.stored.records import (
     unpack_rows,
 )
 from headrace.feeder.feeder import Feeder
-from headrace.feeder.outlets import share_out
+from headrace.feeder.outlets import Outlets, share_out
+from headrace.launch.rundir import create_run
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
 from headrace.ring.claims import RingClaims
@@ -119,6 +122,7 @@ class Node:
             random=self.random, now=lambda: self.now, after=lambda *_: None, sockets=lambda: 0
         )
         self.runs, self.receipts, self.step, self.claims = [], [], 0, None
+        self.copies_bytes = 0
 
     def attach(self, keep_rate=1.0):
         self.runs.append(run := PlayedRun(len(self.runs), keep_rate, self.step))
@@ -151,7 +155,8 @@ class Node:
                 for run in self.random.sample(self.runs, len(self.runs)):
                     run.work(blocks)
                 if self.claims:
-                    share_out(self.claims, {run.feeder: run.source for run in self.runs}, self.now, False)
+                    sources = {run.feeder: run.source for run in self.runs}
+                    share_out(self.claims, sources, self.now, False, self.copies_bytes)
 
     def finish(self):
         self.rank.close("finished")
@@ -284,6 +289,29 @@ def test_a_run_that_is_attached_in_the_middle_of_a_step_begins_with_the_next():
     assert sorted(node.finish()[1]) == [4, 5, 6]
 
 
+@pytest.mark.parametrize("tapped", [0, 1])
+def test_a_feeder_that_dies_as_it_takes_a_ring_costs_no_attached_run_its_first_steps(tmp_path, tapped):
+    node = Node(0)
+    node.runs = [PlayedRun(number, 1.0, 0) for number in range(3)]
+    for run in node.runs:
+        run.feeder = Feeder(node.host, Config(), "node", lambda: None)
+    create_run(tmp_path, {})
+    every = Outlets(node.host, Run.open(tmp_path), "node", "127.0.0.1", node.runs[0].feeder)
+    for run in node.runs[1:]:
+        every._outlets[run.number] = Mock(feeder=run.feeder, **{"run.config.run.id": run.number})
+    taps = iter([every._tap] * tapped)
+    every._tap = lambda *args: next(taps)(*args)
+    with pytest.raises(StopIteration):  # which is its death
+        every.attach(RingReader(node.buffer), lambda: None)
+    node.receipts += [node.rank.put(0, kind, {"x": values(0, kind)}) for kind in KINDS]
+    node.step = 1
+    node.restart_feeder()
+    for run in node.runs:
+        run.hear({})
+    node.advance(3)
+    assert [fates[0] for fates in node.finish()] == [{"sent": 2 * SAMPLES}] * 3
+
+
 def test_only_the_first_run_stops_the_stream_and_one_that_leaves_frees_the_ring():
     node = Node(4)
     first, other = node.attach(0.5), node.attach()
@@ -310,11 +338,46 @@ def test_a_ring_with_no_run_attached_has_no_marks_for_any():
     assert not any(node.buffer[geometry.attached_at : geometry.data_at])
 
 
+@pytest.mark.parametrize("late", [0, 1])
+@pytest.mark.parametrize("steps", [16, 24])
+def test_a_run_that_shares_a_ring_rides_out_a_delay_that_it_would_ride_out_alone(late, steps):
+    node = Node(0, steps_of_room=24, slots=1024)
+    node.copies_bytes = 24 * STEP_BYTES
+    [node.attach(), node.attach()][late].sends = False
+    node.advance(steps)
+    for fates in node.finish():
+        assert total(fates) == {"sent": (2 * steps - 1) * SAMPLES, "no_target": SAMPLES}
+
+
+@pytest.mark.parametrize("ending", ["sent", "run_ended", "lost"])
+def test_a_run_keeps_only_so_many_copies_and_each_of_those_has_a_fate(ending, caplog):
+    node = Node(0)
+    node.copies_bytes = 8 * STEP_BYTES
+    _, late = node.attach(), node.attach()
+    late.sends = False
+    node.advance(60)  # which uses the data and the slots again
+    assert 6 * STEP_BYTES < sum(copy.nbytes for copy in late.feeder._backlog._copies) <= node.copies_bytes
+    assert "loses samples as `lagged`" in caplog.text and not any(each.dropped for each in node.receipts)
+    if ending == "lost":
+        node.restart_feeder()
+    elif ending == "run_ended":
+        late.phase = Phase.CLOSING
+        late.hear({})
+        late.work()
+        assert late.counts["holding"] == 0 and late.check(node.receipts)[0] == {ending: 2 * SAMPLES}
+        return
+    fates = node.finish()[1]
+    assert fates[0] == ({ending: 2 * SAMPLES} if ending == "sent" else {})
+    assert fates[30] == {"lagged": 2 * SAMPLES}
+
+
+@pytest.mark.parametrize("steps_of_copies", [0, 5])
 @pytest.mark.parametrize("seed", range(40))
-def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, monkeypatch):
+def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, steps_of_copies, monkeypatch):
     random = Random(seed)
     monkeypatch.setattr("headrace.core.stored.event_buffer.MAX_BYTES", random.choice([2000, 8 * MB]))
     node = Node(seed, random.choice([2, 4, 8, 100]), random.choice([24, 64, 256]))
+    node.copies_bytes = steps_of_copies * STEP_BYTES
     node.attach()
     for _ in range(60):
         node.advance(random.randint(1, 4))

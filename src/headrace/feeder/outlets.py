@@ -27,6 +27,7 @@ from headrace.core.settings.attachments import (
     name_prefix,
     wanting_samples,
 )
+from headrace.core.settings.config import MB
 from headrace.core.settings.ensemble import launched_ranks
 from headrace.core.settings.run import Run, node_name
 from headrace.core.stored.records import Phase, RankClosed, Started
@@ -35,7 +36,7 @@ from headrace.feeder.sender import PATIENCE_S
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
-from headrace.ring.claims import RingClaims
+from headrace.ring.claims import RingClaims, book
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.ring.notes import append_line, notes_of_node
 from headrace.ring.reader import RingReader
@@ -48,6 +49,8 @@ TICK_S = 0.05
 LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
 SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
 LAG_RATIO = 2  # of what a run that lags has left to send of a ring, to the least that any has
+MOST_COPIES_BYTES = 64 * MB  # of a run that lags. The other runs wait while they are made.
+MOST_KEPT_RINGS = 64  # of ranks that have gone, with samples that some run has yet to send
 MOST_ENDINGS = 1024  # that a new run is told of. Its launcher reads earlier ones in the first run's ledger.
 MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run's keepers
 
@@ -94,6 +97,9 @@ class Outlets:
         """As `Feeder.attach`, for every run."""
         for earlier in self._rings.values():
             earlier.is_replaced = earlier.first.hung_up
+        fed = [each.run.config.run.id for each in self._outlets.values() if not each.feeder.has_signed_off]
+        if fed and not reader.last_feeder:
+            book(reader, self._first.id, fed)
         source = self._first.attach(reader, lambda: self._note_done(shared, self._first))
         source.on_closed = self._endings.append
         self._rings[source] = shared = SharedRing(source, on_unused, sources={self._first: source})
@@ -273,14 +279,37 @@ class Outlets:
             self._host.after(TICK_S, self._tick)
 
     def _share_out(self) -> None:
+        """A run that lags may use the memory that the running ranks leave.
+
+        Half is for copies out of their rings, up to as much again as those hold. Half is for the rings of
+        ranks that have gone, the latest first: nobody waits for room in those.
+        """
         self._is_sharing_out, now = False, self._host.now()
-        for shared in list(self._rings.values()):  # a ring goes once its last laggard has given way
-            if shared.claims and shared.first in self._rings:
-                share_out(shared.claims, shared.sources, now, shared.is_replaced)
+        memory = self._first.ring_memory_bytes
+        running = [source.reader for source in self._rings if not source.hung_up]
+        room = sum(reader.room_bytes for reader in running)
+        copies_bytes = min(MOST_COPIES_BYTES, room, max(0, memory - room) / 2 / (1 + len(self._outlets)))
+        spare_bytes, spare_rings = (memory - sum(each.touched_bytes for each in running)) / 2, MOST_KEPT_RINGS
+        for shared in list(self._rings.values())[::-1]:  # a ring goes once its last laggard has given way
+            if not shared.claims or shared.first not in self._rings:
+                continue
+            if not shared.first.hung_up:
+                share_out(shared.claims, shared.sources, now, False, copies_bytes)
+                continue
+            spare_bytes -= shared.claims.held_bytes
+            spare_rings -= 1
+            if shared.is_replaced and (spare_bytes < 0 or spare_rings < 0):
+                share_out(shared.claims, shared.sources, now, True)
 
 
-def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, is_replaced: bool) -> None:
-    """Take their claims from the runs that lag on one ring.
+def share_out(
+    claims: RingClaims,
+    sources: dict[Feeder, RingSource],
+    now: float,
+    is_replaced: bool,
+    copies_bytes: float = 0,
+) -> None:
+    """Take their claims from the runs that lag on one ring. Each may keep `copies_bytes` outside the rings.
 
     A feeder that is short of time or bandwidth is behind with every run, and each finishes other puts first.
     That is no lag: a run must also have far more left to send than another that wants samples.
@@ -290,7 +319,7 @@ def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float,
     fair_load = LAG_RATIO * _least_load(sources, claims.oldest_put_at, now)
     for feeder, source in sources.items():
         if (put_before := laggards.get(source.reader)) is not None:
-            feeder.give_way(source, put_before, fair_load)
+            feeder.give_way(source, put_before, fair_load, copies_bytes)
             if claims.free_slots(source.reader, put_before):
                 source.note_unfiled()
 

@@ -5,14 +5,15 @@ to the rank once no run has a *claim* on it. The rank copies at the highest keep
 nest, each run takes a prefix of that.
 
 No run may hold up another. So once the ring is half full, a run loses its claim on the oldest entries that
-some other run finished with a while ago. Samples that it had not sent are dropped as `lagged`. If only its
-rows are not durable, the slots go back all the same, and its marks say from which step: should the feeder die
-before those rows arrive, its heir gives that run an open range. journal/several-runs.md has the other
-designs.
+some other run finished with a while ago. Samples that it had not sent are copied out of the ring as far as
+memory allows (feeder/outlets.py), and the rest are dropped as `lagged`. If only its rows are not durable, the
+slots go back all the same, and its marks say from which step: should the feeder die before those rows arrive,
+its heir gives that run an open range. journal/several-runs.md has the other designs.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import zip_longest
 from math import inf, nextafter
 
 from headrace.core.errors import HeadraceError
@@ -44,6 +45,16 @@ class ClaimedEntry:
     def holders(self) -> set[RingReader]:
         """Those that need some of its data."""
         return {reader for _, holders in self.chunks.values() for reader in holders}
+
+
+def book(first: RingReader, feeder: int, run_ids: list[int]) -> None:
+    """Name the attached runs in a new ring, before `feeder` takes it over.
+
+    Should it die before they have all joined, its heir would otherwise take them for newcomers.
+    """
+    for number, run_id in zip_longest(range(ring.MOST_ATTACHED), run_ids, fillvalue=0):
+        header = AttachedMarks(first.buffer, first.geometry, number).header
+        header[ring.RUN_ID], header[ring.BESIDE] = run_id, feeder if run_id else 0
 
 
 class RingClaims:
@@ -88,7 +99,8 @@ class RingClaims:
         marks = min(free, key=lambda m: (m.header[ring.RUN_ID] != run_id, m.header[ring.RUN_ID] != 0))
         header, reader = marks.header, RingReader(first.buffer)
         was_here = header[ring.RUN_ID] == run_id
-        if first.has_read or not (was_here and header[ring.BESIDE] == first.predecessor != 0):
+        last_feeder = first.predecessor or first.last_feeder  # this one, if it has just booked a new ring
+        if first.has_read or not (was_here and header[ring.BESIDE] == last_feeder):
             self._begin_anew(marks, run_id, was_here)
         header[ring.BESIDE] = self._ring.header[ring.FEEDER]
         reader.use_marks(marks)
@@ -200,10 +212,13 @@ class RingClaims:
                 self._first.give_back_entry(entry.place, entry.staged)
 
     def laggards(self, now: float, is_replaced: bool) -> dict[RingReader, float]:
-        """The runs that must let go of samples, each of those that were put before the time given."""
+        """The runs that must let go of samples, each of those that were put before the time given.
+
+        `is_replaced` says that the rank has gone, and that others need the ring's memory.
+        """
         self.catch_up()
-        first, found = self._first, dict[RingReader, float]()
-        half = min(max(0, self._ring.header[ring.ROOM]), first.capacity_bytes) // 2
+        found: dict[RingReader, float] = {}
+        half = self._first.room_bytes // 2
         # After a pause of the feeder all runs are behind, and the first to catch up must not cut the others
         # short. They get a third of the time in which the other half fills.
         grace_s = max(self._step_s / 2, min(GRACE_S, self._step_s * half / max(1, 3 * self._most_step_bytes)))

@@ -11,6 +11,7 @@ from headrace.core.stored.eras import describe_steps
 from headrace.core.stored.records import CommitPointer, Grade, KeptCheckpoint
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
+BEFORE_A_COMMIT = " before it is committed"  # ends what `status` waits for, if training goes on meanwhile
 LOSS = "loss"  # as `best_by`: the lowest held-out loss that was reported, whatever its samples
 EARLIER_RELEASE = -1  # in place of a series
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
