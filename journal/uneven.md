@@ -146,3 +146,5 @@ Both patches are for d9fc05cb. In real runs of 60 s, A and B gave 0.687, 0.698 a
 The bias by time was 0.050 to 0.063 against 0.047 to 0.054, and it rose in the simulator too. So the simulator's gain did not show, and its cost may be real.
 
 The first patch also mends a slip that B brought to light. A trainer's largest batch is taken to be the one with most bytes, which may have few samples. If its cost follows the samples, it can then get one whole batch that it should not.
+
+Three later cases, with a model of 32 M parameters, have [an entry of their own](mid-size-cases.md).
