@@ -236,7 +236,7 @@ class Broadcaster(Receiver):
                         for partial in commit_log.log_state.accounts[member].used
                     ],
                     verdicts=self._verdicts(own),
-                    heard={m: status.sent_at for m in members if (status := membership.seen[m].status)},
+                    heard={m: membership.seen[m].lease_from for m in members},
                 ),
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,

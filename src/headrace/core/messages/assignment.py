@@ -45,7 +45,7 @@ class RoundOrders(Struct, array_like=True):
     like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
     compute_s: float = 0.0  # a gradient's usual time, for trainers that have yet to time their own
     steps_down: dict[int, Natural] = {}  # of slow members, who only pass it on to the next leader
-    heard: dict[int, float] = {}  # the `sent_at` of each member's last status: see replica/main_role.py
+    heard: dict[int, float] = {}  # when each member's lease runs from: see replica/main_role.py
 
 
 class VoteTerms(Struct, frozen=True, array_like=True):

@@ -143,6 +143,7 @@ class Seen:
     answered_at: float  # when the last heartbeat that it answered was sent
     status: Status | None = None
     slowest_s: float = 0.0  # of its recent answers; it fades
+    lease_from: float = float("-inf")  # on its node's clock, and no later than `answered_at`
     node: str = ""  # the member's
     offered_in: int = -1  # the last heartbeat in which it was named a donor
     called_at: float = float("-inf")  # when it last asked a keeper for the leader, having lost that
@@ -404,6 +405,7 @@ class Membership:
         is_new_answer = seen.status is None or status.heartbeat > seen.status.heartbeat
         if is_new_answer and (sent_at := self._heartbeat_times.get(status.heartbeat)) is not None:
             seen.answered_at = max(seen.answered_at, sent_at)
+            seen.lease_from = status.sent_at - (now - sent_at)
             self._answers_s.append((now - sent_at, status.stager))
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         was_staffed, seen.status = seen.may_have_trainers, status
