@@ -244,6 +244,11 @@ class Admission:
             return 0.0
         return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports)
 
+    def _knows_the_demand(self, reports: list[FeederReport]) -> bool:
+        """A new leader steers once it has heard every feeder, or of every rank: the rest are then dead."""
+        open_ranks = sum(report.open_ranks for report in reports)
+        return len(self.reports) == len(self._heard_at) or 0 < self._config.simulation.ranks <= open_ranks
+
     def _steer(self) -> None:
         statuses, log_state = self._rounds.takers(), self._commit_log.log_state
         self.stocks = balance.Stocks({status.stager: status for status in statuses})
@@ -257,7 +262,7 @@ class Admission:
         self._steered_in = self._commit_log.pointer.phase
         if self._steered_in is not Phase.RUNNING:
             self._horizon.drain(self._clock(), sum(self.stocks.intakes.values()))
-        elif len(self.reports) == len(self._heard_at):  # a new leader steers once it has heard every feeder
+        elif self._knows_the_demand(reports):
             flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
