@@ -46,3 +46,27 @@ A validating script reads no message, so no message can tell it that its node is
 To renew that at each assignment would be wrong twice: assignments may still arrive when statuses do not, and a stager that wakes reads old ones. So the leader echoes the time of the last status that it heard, which costs nine bytes a member.
 
 **What is left.** A whole node can freeze between `is_main` and the script's write. Nothing can fence that, so the guide puts the version in the file's name. A main trainer that hangs for good keeps the role, and nobody logs until it is ended.
+
+## What the whole simulator then found
+
+These changes were merged before all of `tests/simulator` had run. Nine of its tests failed, for six causes. Two causes were older, and new schedules met them.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| Six nodes, cut from each other, stopped after 16 versions. | Rounds waited up to 60 s for five checkers that no update could reach. | Of three nodes or more, no round waits for a quarantined node. Once the log has moved on, those steps rest on one node's word. |
+| After that cut, only 3 to 5 of the 6 contributed within 20 s. | The first two joiners became checkers of the three or four steps after their snapshot. At 2 s an update, the other three were refused the newest snapshot for 4 to 6 s. | A node that has loaded a snapshot is not awaited for steps that were free to be copied by then. |
+| Of two nodes, one with a slow optimizer step never contributed. | It could no longer skip ahead, so its lag, and with it the extension that it asked for, grew faster than it could earn that. | It is *in step*: rounds wait for it without rationing, for 12 gradients, and then it tries again by itself. The run could go no faster anyway. |
+| The main trainer was replaced under its lease (seed 550008). | The lease grew with the leader's patience, 1.3 s, to 4.2 s. The next leader's was 0.08 s, and it declared the node lost after 1 s. | The lease goes by `lost_after_s` alone. |
+| All trainers paused for 1 s, and one gradient of six counted. | Older. Each was held to be 1 s late, and so still paused, though it was moments from done. | The delay that even the first gradient had is not counted against the rest. |
+| No version for 10 s after a retrain (seed 1600005). | Older. A new leader left a keep rate of 0 alone for 6 s, until a dead feeder was declared lost. | It steers once it has heard of every rank. That needs `simulation.ranks`. |
+
+**Wrong guesses.**
+
+- For the lease, that a status can be much later than the heartbeat that it answers, from which the leader counts. The seed still failed. The gap is real, by reading, so the lease now runs from that heartbeat.
+- For the cut, to pass over a checker that has asked a donor in vain. That takes 3 s to find out, and one of the five still held rounds up. The quarantine is the leader's own verdict, and comes sooner.
+- That waiting for the slow trainer's gradient was enough. The pair made 59 gradients in 40 s, where the test asks for 80. Its digest came last, just after the leader had asked for repeats, so it took every other step twice. It now repeats only if the next assignment still asks.
+- That the retrain's seed came from the new waits. It has one node.
+
+Letting the slow node skip again was ruled out by reading: that is 5010.
+
+**One test was replaced.** It had the slower of two nodes wait to skip ahead, which is now forbidden. The same story runs with three nodes, of which two die, and with two while the slower is in step.

@@ -2,7 +2,8 @@
 (* A digest that is on record on one node's word, and a peer that comes late: protocol/round/disputes.py.
 
    The node that is ahead makes versions alone. One of the two gets one version wrong: the one ahead twice
-   alike, or the peer just once. The peer stays a member, and no wait for it runs out (protocol/round/checkers.py).
+   alike, or the peer just once. The peer stays a member, is never quarantined in a run of three nodes or more,
+   and no wait for it runs out (protocol/round/checkers.py).
    A behaviour ends at its restore.
 
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)

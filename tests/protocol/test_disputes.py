@@ -299,3 +299,15 @@ def test_a_much_slower_peer_computes_every_step_though_the_log_is_short(homes, s
         run.train(2, within_s=10)
         replica.bias = 0.0
         run.until("it is undone", lambda: run.restores, 30)
+
+
+@pytest.mark.parametrize("homes", [(0, 1), (0, 1, 2)])
+def test_only_in_a_run_of_two_do_rounds_wait_for_a_peer_that_is_cut_from_the_other_stagers(homes):
+    """(I18)"""
+    with story(homes=homes, compute_s=0.05, update_log_mb=1e-6) as run:
+        run.train(3)
+        for home in homes[1:]:
+            run.cut(f"node-{home}", [f"node-{other}" for other in homes if other != home])
+        cut_at = run.version
+        run.wait(10)
+        assert (run.version > cut_at + 32) == (len(homes) > 2)

@@ -99,16 +99,25 @@ def test_so_it_does_where_versions_are_seconds_apart():
         assert contributions(site, "trainer-1", since) >= 2
 
 
-def test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_skip_ahead():
-    with grid(2, compute_s=0.05) as site:
+@pytest.mark.parametrize("others", [(0,), (0, 2)])
+def test_nothing_is_undone_if_all_other_trainers_die_while_one_is_outpaced(others: tuple[int, ...]):
+    """Of three it waits to skip ahead. Of two it may skip nothing, and the run waits for it."""
+    with grid(len(others) + 1, compute_s=0.05) as site:
         outpace(site)
         (session,) = site.posts["stager-1"].program.trainers.sessions.values()
-        site.world.run(30, lambda: session.replica.skips_ahead and len(session.replica.owed) <= 1)
-        assert session.replica.skips_ahead
-        site.posts["trainer-0"].process.pause()  # so that it gives no snapshot
-        site.world.run(30, lambda: not session.replica.owed)
-        site.posts["trainer-0"].holds = 1  # it is not started again
-        site.posts["trainer-0"].process.exit()
+        replica, posts = session.replica, [site.posts[f"trainer-{n}"] for n in others]
+        if len(others) > 1:
+            site.world.run(30, lambda: replica.skips_ahead and len(replica.owed) <= 1)
+            assert replica.skips_ahead
+        else:
+            site.world.run(30, lambda: session.speed.backlog.in_step_for > 0)
+            assert session.speed.backlog.in_step_for and not replica.skips_ahead
+        for post in posts:
+            post.process.pause()  # so that it gives no snapshot
+        site.world.run(30, lambda: not replica.owed)
+        for post in posts:
+            post.holds = 1  # it is not started again
+            post.process.exit()
         since = site.world.now
         site.world.run(20)
         assert contributions(site, "trainer-1", since)

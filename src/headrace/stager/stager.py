@@ -349,6 +349,7 @@ class Stager(Receiver):
                 ),
                 owed_s=trainers.owed_s(active),
                 extension_s=trainers.extension_s(active),
+                is_in_step=any(session.speed.backlog.in_step_for for session in active),
                 choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
                 claims=trainers.server.batcher.shortlist.claims if active else (),
             ),

@@ -94,6 +94,7 @@ class GradientStatus(Struct, array_like=True, gc=False):
     # What each batch would take that it could serve next, in rising order, if it keeps a shortlist.
     choices_s: tuple[Seconds, ...] = ()
     claims: tuple[Balance, ...] = ()  # how far each of those is overdue: see stager/samples/shortlist.py
+    is_in_step: bool = False  # every round grants that extension: see UpdateLag
 
 
 class SumStatus(Struct, array_like=True, gc=False):

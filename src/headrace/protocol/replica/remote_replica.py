@@ -42,6 +42,7 @@ class RemoteReplica:
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
         self.has_copy, self.is_repeated = attach.has_copy, attach.is_repeated  # see Reached
+        self._has_just_moved = False  # since the last assignment
         self._undone_by = 0  # the latest restore that it has seen undo its version
         # What it has not answered yet: an update, or None for any other message.
         self.owed: deque[ev.UpdateAtHand | None] = deque()
@@ -104,6 +105,8 @@ class RemoteReplica:
         terms = run.vote
         if self.sent == run.version:
             is_able = self.has_copy and not (self.is_repeated or self.owed)
+            # One that is in step comes last, so its digest mostly makes the request needless.
+            is_able &= not (self._speed.backlog.in_step_for and self._has_just_moved)
             return run.version if terms.wants_repeats and is_able else 0
         has_room = len(self.owed) < run.budget.backlog_updates and not self.skips_ahead
         is_behind = 0 <= self.sent < run.version - terms.is_abandoned
@@ -112,6 +115,8 @@ class RemoteReplica:
     def review(self, run: RunFacts) -> None:
         """At each assignment."""
         self.skips_ahead, self._undone_by = self._should_skip(run), self._find_undoing(run)
+        following, self._has_just_moved = self.version + 1, False
+        self._speed.backlog.note_check(run.vote.is_unchecked(following), following < run.version)
 
     def _should_skip(self, run: RunFacts) -> bool:
         """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
@@ -213,7 +218,7 @@ class RemoteReplica:
         if not self.owed or (reached.version < 0 and all(update is not None for update in self.owed)):
             self.sent = reached.version
         self.has_copy, self.is_repeated = reached.has_copy, reached.is_repeated
-        self.version, self.state = reached.version, reached.state
+        self.version, self.state, self._has_just_moved = reached.version, reached.state, True
         self.furthest = max(self.furthest, self.version)
         if self.dissent and not max(0, self.dissent.version - 1) <= self.version <= self.dissent.version:
             self.dissent = None

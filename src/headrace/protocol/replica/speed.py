@@ -29,6 +29,7 @@ EXTENSION_AFTER_MISSES = MOST_MISSES_IN_A_ROW + 1
 EXTENSION_MARGIN, JOINING_MARGIN = 1.5, 1.25
 FEW_GRADIENTS = 8  # between two absences: a handover may not arrive in their time
 SKIP_AFTER_VERSIONS = 12  # that a trainer has lost to the run since it last loaded a snapshot
+IN_STEP_GRADIENTS = 12
 
 
 class Cost:
@@ -93,11 +94,15 @@ class UpdateLag:
     Such a trainer never reaches the current version by itself, so it never even misses a round. Slowing every
     round to its pace would make it a straggler. Instead it skips ahead by a snapshot whenever it has fallen
     well behind, and a round now and then waits while it applies the few updates that are left.
+
+    One that is needed to check each step may skip none, so the run can go no faster than it does. Rounds then
+    lose little by waiting for its gradients too. It is *in step* for a few, and then tries again by itself.
     """
 
     def __init__(self) -> None:
-        self.is_outpaced = False  # until one of its gradients counts
+        self.is_outpaced = False  # until one of its gradients counts, or the last of those in step
         self.update_s = 0.0  # known if it is outpaced
+        self.in_step_for = 0  # so many more gradients
         self._answers: deque[tuple[float, int]] = deque(maxlen=RECENT)  # when, and how far behind it was
         self._lag_at_load = 0
 
@@ -114,6 +119,17 @@ class UpdateLag:
     def note_load(self, lag: int) -> None:
         self._answers.clear()
         self._lag_at_load = lag
+
+    def note_check(self, is_needed: bool, is_behind: bool) -> None:
+        """`is_needed` if no second node has computed the step that it takes next."""
+        if not is_needed:
+            self.in_step_for = 0
+        elif self.is_outpaced and is_behind:
+            self.in_step_for = IN_STEP_GRADIENTS
+
+    def note_hit(self) -> None:
+        self.in_step_for = max(0, self.in_step_for - 1)
+        self.is_outpaced = self.in_step_for > 0
 
     def is_hopeless(self, lag: int) -> bool:
         """Whether a snapshot would bring it much closer."""
@@ -179,7 +195,8 @@ class Speed:
         self.cost.observe(max(1, samples), nbytes, compute_s)
 
     def note_hit(self) -> None:
-        self.misses, self.too_slow, self.backlog.is_outpaced = 0, False, False
+        self.misses, self.too_slow = 0, False
+        self.backlog.note_hit()
         self.joining.note_hit()
 
     def note_return(self, last_gradient: int, absent_at: float) -> None:

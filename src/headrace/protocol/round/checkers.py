@@ -2,7 +2,8 @@
 
 A faulty machine may give the same wrong bits twice, and only another node's computation shows that
 (disputes.py). So while a *checker* has yet to compute such a step, nothing that builds on it is committed or
-copied, and no round is planned whose update would push that step's out of the log.
+copied, and no round is planned whose update would push that step's out of the log. Only in a run of two nodes
+do rounds also wait for a checker whose links to the other stagers are cut.
 
 A checker is a member with a live replica that can go on by the updates that are still kept. It stops being
 one when it is declared lost, or has got no further for `wait_for_trainer_s`, or for `wait_for_node_s` if no
@@ -40,6 +41,7 @@ class Checkers:
         self._settings = config.training
         self._now = now  # of the last review
         self._epoch = -1  # of the layout, at that review
+        self._quarantined: set[str] = set()  # the nodes, at that review
         self._ahead: Status | None = None  # the latest from the node that has checked the furthest
         self._ahead_node = ""
         self._furthest = 0  # the version that it has checked
@@ -52,7 +54,10 @@ class Checkers:
         if own.checked > self._furthest or node == self._ahead_node:
             self._ahead, self._ahead_node, self._furthest = status, node, max(own.checked, self._furthest)
         if own.supplied >= 0:
-            checker = self._by_node.get(node) or self._by_node.setdefault(node, _Checker(now))
+            checker = self._by_node.get(node)
+            # What was free to be copied while it waited for a snapshot stays so, or other joiners would wait.
+            if checker is None or _has_loaded(checker.status, status):
+                checker = self._by_node[node] = _Checker(now, reached=self.unchecked - 1)
             reached = max(own.checked, own.computed_from - 1)
             if reached > checker.reached or own.holds >= status.version:
                 checker.moved_at = now
@@ -60,7 +65,9 @@ class Checkers:
         elif all(each.name for each in own.absent):  # or a trainer has yet to find its restarted stager
             self._by_node.pop(node, None)
 
-    def review(self, now: float) -> None:
+    def review(self, now: float, quarantined: set[int]) -> None:
+        seen = self._membership.seen
+        self._quarantined = {seen[stager].node for stager in quarantined if stager in seen}
         self._now, layout = now, self._commit_log.log_state.layout
         if layout.epoch != self._epoch:
             self._epoch, members = layout.epoch, self._membership.members
@@ -86,7 +93,10 @@ class Checkers:
     def holding_up_rounds(self) -> list[str]:
         """The nodes that would lose an update that they have to check, if another were made."""
         room = self._ahead.catch_up.room if self._ahead else LEAST_UPDATES
-        return [node for node, _ in self._behind(self._commit_log.version + 1 - room, (self._ahead_node,))]
+        apart = {self._ahead_node}
+        if len(self._by_node) > 2:  # I18: of three nodes or more, no round waits for one that is quarantined
+            apart |= self._quarantined
+        return [node for node, _ in self._behind(self._commit_log.version + 1 - room, apart)]
 
     def holding_up_commit(self, version: int, donors: Container[str]) -> list[str]:
         """A commit is for good, so it also waits for a node whose stager may only be restarting."""
@@ -132,6 +142,10 @@ class Checkers:
         if first > last:  # its newest may be on its way, unless the checker has asked for that in vain
             first = ahead.version + (status.catch_up.blank > 0)
         return supplied + 1 >= first
+
+
+def _has_loaded(before: Status | None, status: Status) -> bool:
+    return before is not None and before.catch_up.blank > 0 and status.node.computed_from > before.node.holds
 
 
 def _limit(checker: _Checker) -> str:

@@ -438,7 +438,7 @@ class Coordinator:
             membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
         self.disputes.review(now)
-        self.checkers.review(now)
+        self.checkers.review(now, self._quarantined)
         frozen |= self.disputes.upheld > 0
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)

@@ -55,6 +55,7 @@ class RoundDeadline:
         self._gradient_s = 0.0  # the wait that one gradient is worth
         self._first_at = self._latest_at = 0.0  # of the gradients
         self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
+        self._in_step_s: dict[int, float] = {}  # by those that need no grant: see UpdateLag
         self._is_extending = False  # one of those has yet to submit
 
     def choose(
@@ -78,7 +79,7 @@ class RoundDeadline:
 
     def extended_for(self, at_least_s: float, now: float) -> list[int]:
         is_held = self._is_extending and self.submitted and now - self._first_at > at_least_s
-        return list(self._extended_s) if is_held else []
+        return list(self._extended_s | self._in_step_s) if is_held else []
 
     def is_stale(self, planned: Planned, now: float) -> bool:
         is_heavy = any(now < until for until in self._heavy.awaited_until.values())
@@ -131,7 +132,11 @@ class RoundDeadline:
         # What is left to do shrinks, while the extension counts from the round's first gradient.
         for stager in granted:
             self._extended_s[stager] = max(needs_s[stager], self._extended_s.get(stager, 0.0))
+        # The run can go no faster than one that is in step, so the wait for its gradient is not rationed.
+        in_step = (s.stager for s in self._missing_rounds if s.gradients.is_in_step and s.stager in needs_s)
+        self._in_step_s = {each: max(needs_s[each], self._in_step_s.get(each, 0.0)) for each in in_step}
         awaited_s = [seconds for stager, seconds in self._extended_s.items() if stager in needs_s]
+        awaited_s += self._in_step_s.values()
         self._is_extending = bool(awaited_s)
         return max(awaited_s, default=0.0)
 
@@ -214,8 +219,10 @@ class RoundDeadline:
         if now < earliest_at or now >= latest_at:
             return min(earliest_at, latest_at)
         usual_at = self._usual_due_at or self._first_at
+        # A delay that even the first gradient had says nothing of how much longer the others will take.
+        at = now - max(0.0, self._first_at - usual_at)
         stragglers = [
-            Straggler(now - self._due_at.get(a.id, usual_at), a.trainers - a.submitted, a.id in planned)
+            Straggler(at - self._due_at.get(a.id, usual_at), a.trainers - a.submitted, a.id in planned)
             for a in awaited
         ]
         stragglers += [Straggler(-self.compute_s, 1, False)] * unannounced
