@@ -24,13 +24,14 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Subject | What is left | Entry |
 |---|---|---|
 | The main trainer | Its lease ends with its stager, so a script's own save can be skipped (1020). That is new. | [unchecked steps](unchecked-steps.md) |
+| A faulty node's step | It still rests on that node alone if every other is lost, has left or, among three or more, is cut from it; or if a stop's deadline passes | [unchecked steps](unchecked-steps.md) |
 | Two nodes | A pause of one stops the other after a log of updates (8044). The check's R2 and R3 make no allowance for that. | [unchecked steps](unchecked-steps.md) |
 | `chance` | For a rank that is short of room it is a count, and no draw's odds (N99). One share for the three planners would end that. | [true chances](true-chances.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
 | "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
 | What cannot be detected | 1007, 1009, part of 3010, 3016, N18, N19 and N24 | [disks](undetectable-disks.md), [scripts](undetectable-scripts.md) |
-| Size | The cures were to remove more lines than they added, and did not: LINES | |
+| Size | The cures were to remove more lines than they added, and did not: `src/` and `clients/` gained 4,900 lines and lost 2,600 | |
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 
