@@ -7,8 +7,10 @@ import pytest
 from headrace.core.stored.records import (
     Ended,
     Followed,
+    Held,
     Joined,
     Lost,
+    Offered,
     Phase,
     RankClosed,
     RankOpened,
@@ -17,7 +19,7 @@ from headrace.core.stored.records import (
     Superseded,
 )
 from headrace.ledger.traces import note_idle, swap_trace, traced_feeders
-from tests.ledger.book import FEEDER, Book
+from tests.ledger.book import FEEDER, PUT, Book, span
 
 OTHER, SUCCESSOR, STRANGER = 12, 13, 14
 
@@ -151,3 +153,10 @@ def test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range():
     ledger = succeed(two_nodes().add(Lost(FEEDER)), Followed(FEEDER), Ended(0, 7, "finished")).read(ranks=2)
     assert ledger.unfinished_ranks() == {1} and ledger.endings() == {(0, 7): "finished"}
     assert (0, 7) in {gap[:2] for gap in ledger.open_ranges()}
+
+
+def test_a_loss_names_a_feeder_that_never_reached_a_keeper():
+    put = PUT._replace(step=PUT.step + 1)
+    rows = Superseded(STRANGER), Offered(put, 1, 1.0, 1.0), Held(span(0, 2, put), 0, STRANGER)
+    fates = succeed(Book(), *rows).read().fates(put)
+    assert [fate.process for fate, _ in fates if fate.reason == "lost"] == [f"feeder-0 ({STRANGER})"]

@@ -137,7 +137,8 @@ class Summary(Struct):
         return self.commit.file.number if self.commit else -1
 
     def describe(self, process: int) -> str:
-        return f"{self.names.get(process, 'unknown')} ({process})"
+        """A feeder that never reached a keeper has the name of its node's next."""
+        return f"{self.names.get(process) or self.found_on.get(process, 'unknown')} ({process})"
 
     def add_count(self, row: records.Unrecorded) -> None:
         life = self.incarnations.setdefault((row.rank, row.incarnation), Incarnation(began_by=self.segment))
