@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.core.stored.records import (
     Ended,
@@ -156,7 +157,7 @@ def test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range():
 
 
 def test_a_loss_names_a_feeder_that_never_reached_a_keeper():
-    put = PUT._replace(step=PUT.step + 1)
+    put = replace(PUT, step=PUT.step + 1)
     rows = Superseded(STRANGER), Offered(put, 1, 1.0, 1.0), Held(span(0, 2, put), 0, STRANGER)
     fates = succeed(Book(), *rows).read().fates(put)
     assert [fate.process for fate, _ in fates if fate.reason == "lost"] == [f"feeder-0 ({STRANGER})"]
