@@ -358,7 +358,8 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.AwaitSave(postponed):
                 return self._end_save(postponed)
             case ev.RunEvaluation(request) if self._evaluator:
-                refs = (ref for ref in request.refs if self._memory is not NOTHING)  # `evaluate` may close
+                memory = self._memory
+                refs = (ref for ref in request.refs if self._memory is memory)  # `evaluate` may close
                 results = [self._evaluator.score(self._copy_batch(ref, self._memory)) for ref in refs]
                 return ev.EvaluationRan(request.version, results)
             case ev.WarnUser(text):
