@@ -117,3 +117,9 @@ Late transits and silences add to a stager's *debt*, as do waits for its gradien
 | *sidelined* | its share of the nodes, if that is more | It is sent no samples, and hands on those that it has if the stream ends. No plan names its partial sums, and no round waits for it, unless nobody else has a gradient or a drain needs its samples. | until it has kept up for 1.5 s, or 4 rounds |
 
 A round counts here for at most twice a gradient's time. One that is overdue is judged before it ends, and a stager that is late twice in it goes down both steps at once. A sidelined stager still sends its slices and is sent the mean, which shows when it has mended. Each relapse doubles a step's time, up to 64 times. Fewer than half of the stagers are ever slow.
+
+## One hiccup was charged twice
+
+`test_lockout` failed once other changes had moved its schedule: a healthy node of four missed five rounds in a row. We first suspected the new waits for a second node's check, and then a change to the deadline.
+Neither was the cause. One burst of jitter made three of its slices 0.13 to 0.17 s late in one round. That round was overdue, so it was judged twice, 0.1 s apart, and the second look saw the third slice as a new offence.
+Within an overdue round a stager is now charged only for how much later it has become. A thin link's queue grows, so it is still found in that round. The tests of grey faults and bad networks pass unchanged.

@@ -66,6 +66,7 @@ class _Record:
     others_s: float = 0.0  # what the latest `FEW` other owners are all late by in a round, on average
     why: str = ""
     is_holding_up: bool = False  # it has run up debt while the open round was overdue
+    late_s: float = 0.0  # the most that its slices have been late by meanwhile
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
@@ -157,7 +158,7 @@ class SlowNodes:
     ) -> None:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
 
-        If the round `is_held_up` instead, a stager that is late twice in it goes down both steps at once.
+        If the round `is_held_up` instead, a stager that is late, and then later, goes down both steps.
         A first silence never sidelines it: the same pause may have been charged before it was seen.
         """
         judged_before, self._judged_at = self._judged_at, now
@@ -183,7 +184,12 @@ class SlowNodes:
             others_s = min(late_s[others[few - 1]], limit_s) if len(others) >= few else 0.0
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
             allowance = share if stager in self.relieved else ALLOWANCE
-            cost_s = max(late_s.get(stager, 0.0), waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
+            own_s = late_s.get(stager, 0.0)
+            if is_held_up:  # one hiccup delays several slices, and is charged once
+                own_s, record.late_s = max(0.0, own_s - record.late_s), max(own_s, record.late_s)
+            else:
+                record.late_s = 0.0
+            cost_s = max(own_s, waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
             if stager in self._silent_in and record.relieved.began_at == judged_before:
                 cost_s = 0.0  # the pause that has just relieved it does not sideline it too
             cost_s -= allowance * elapsed_s + record.others_s
