@@ -73,12 +73,12 @@ def await_verdict(run: headrace.LocalRun) -> int:
     raise RuntimeError("The run was never said to diverge.")
 
 
-def compare(job: Job, directory: Path) -> dict:
+def compare(job: Job, directory: Path, source: str = "best") -> dict:
     with launch(job, directory / "sound", "trainer") as run:
         run.wait(LONGEST_S)
     with launch(job, directory / "retrained", "mistaken") as run:
         told_at = await_verdict(run)
-        version = headrace.retrain(run.directory, training=command("trainer", job), source="best")
+        version = headrace.retrain(run.directory, training=command("trainer", job), source=source)
         (run.directory / "awaits_retrain").unlink()
         run.wait(LONGEST_S)
     ledgers = {name: headrace.Ledger.open(directory / name) for name in ("sound", "retrained")}

@@ -143,8 +143,9 @@ def precision(_):
 
 @tiny
 def recover(directory):
+    """From scratch, since so short a run may diverge before any checkpoint has a score."""
     job = module("learning.jobs").Job(seed=0, steps=40, nodes=1, stop=40)
-    result = module("recover").compare(job, directory)
+    result = module("recover").compare(job, directory, "scratch")
     assert result["promises_held"] and result["loss_ratio"] > 0
 
 
