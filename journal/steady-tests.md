@@ -170,3 +170,21 @@ The reader wrote none of them, and read every assertion that was changed or remo
 Each script that left `tests/known` has an ordinary test, or a stated limit. That a frozen bridge stalls its simulation was missing from the guarantees in full, and is there now.
 
 The arguments in [undetectable-disks.md](undetectable-disks.md) and [undetectable-scripts.md](undetectable-scripts.md) hold, and admit that two cases are choices: a witness that wakes after eight terms, and a flag that changes late. The guarantees had called those invisible too.
+
+## Where the time goes
+
+`make test` took 32 minutes at 29413084, and recorded no durations. It now keeps them in `build/durations`. The open bugs' scripts have their own target, and lint and the documents run beside the pure tests.
+No seed or limit changed. The same changes added a tiny run of every benchmark, and about 500 other tests.
+
+These are shares of the tests' summed times, from one run on a crowded machine:
+
+| Stage | Largest parts |
+|---|---|
+| Pure, on every core | `simulator` 58%, `protocol` 32%. One test, `test_carry_over`'s seeds, takes 270 s by itself, and so bounds the stage. |
+| Real processes, on ten workers | `system` 16%, `producer` 13%, `cli` 11%, `slurm` 9%, `check` 7%, `examples` 6%, `benchmarks` 6% |
+
+The second stage takes about three quarters of the time, and mostly waits. Not yet tried: more workers with cores of their own, forking trainers from a process that has imported PyTorch, and dividing that one test.
+
+**Three tests failed only with five times as many busy processes as cores:** the ARM conformance tests (a share of 136 for 200 ± 50), a held-out run whose drain took over 120 s, and a mesh run that was `thinned`. None was changed.
+
+**Two new tests were wrong.** A list of the files on a feeder's machine lacked the empty folder of a rank's notes. And the tiny `recover` retrained from the best checkpoint, in a run so short that none may have a score; it now retrains from scratch.
