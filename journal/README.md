@@ -45,7 +45,9 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
 | Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, `stream`, and a full-rate slice in a new virtual machine. The cutting of small tiles, in most runs. | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 79,000 lines. It was to be near 55,000 before the new features, and was not. | |
+| Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
+| The outside check | 19 of 20 new seeds pass, and a second reader has open points | [the last checks](last-checks.md) |
+| Size | `src/` has 90,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 

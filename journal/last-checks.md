@@ -9,6 +9,19 @@
 | 7369b1a0, just before the release 29413084 | 18 of 20 new seeds passed. One found a fault in the check's own team. The other, 27217, found bugs 7037, 3051 and 2054. |
 | 29413084 | Three ensembles showed 3051. Two also met [a fault of the check](outside-checks.md#an-ensemble-that-ends-amid-the-faults). |
 | Since that release, with stricter judges | [Those three passed](outside-checks.md#the-ensembles-again). Seed 27217 found [one more bug](outside-checks.md#a-feeder-that-dies-as-it-takes-a-ring), and passes with its fix. |
+| 1cdc1144 | 19 of seeds 64001 to 64020 passed, and 6, 37 and 42, which have two nodes. 64014 found samples lost with a feeder named `unknown`, which is fixed. |
+| 76a8de68 | 27217, 731401, 731403, 731406 and 64014 passed, and 19 of seeds 64101 to 64120. **64112 broke D5:** one member's 1,572 samples were dropped as `ring_full` during a fault of the keepers. The guide to ensembles allows that, and the judge knows no such cause. Whether that node's memory was really full has not been confirmed, and the judge is unchanged. |
+
+All those runs had crowded cores, which can hide a two-node run's stall from R2 and R3.
+
+**A second reader's open points on the changed judges and tests:**
+
+- D5 excuses an attached run's drops until 10 s after its recovery from a fault, so for up to 70 s, where it was 10 s after the fault. It is far stricter before a fault, but a slow recovery now lengthens its own excuse.
+- H5 no longer sees too few draws from a stretch that was wholly lost. `begin` in `check/story.py` ignores its timeout for the feeders. The ledger's judge still raises if a settled run with no fault has no ending.
+- A sleep of 501 ms in a put is no violation of the audit's, so only B1 sees it.
+- No test of real processes calls `retrain(source="best")`, though one exports the best.
+- [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
+- Some new tests of real processes ran 5 to 13 times on crowded cores, and not 20: the benchmarks' tiny runs, the new Slurm tests, `test_long_validation`, `test_main` and `test_rare_shapes`.
 
 ## The last whole check, at ee4dc825
 

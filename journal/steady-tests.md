@@ -183,7 +183,7 @@ These are shares of the tests' summed times, from one run on a crowded machine:
 | Pure, on every core | `simulator` 58%, `protocol` 32%. One test, `test_carry_over`'s seeds, takes 270 s by itself, and so bounds the stage. |
 | Real processes, on ten workers | `system` 16%, `producer` 13%, `cli` 11%, `slurm` 9%, `check` 7%, `examples` 6%, `benchmarks` 6% |
 
-The second stage takes about three quarters of the time, and mostly waits. Not yet tried: more workers with cores of their own, forking trainers from a process that has imported PyTorch, and dividing that one test.
+On a machine that was partly busy the first stage took 7.5 minutes and the second 24, so **the target of 20 in all is missed.** The second mostly waits, and ends with a few workers on the Slurm tests. Its longest test, the C library under the sanitizers, takes 550 s. Not yet tried: more workers with cores of their own, forking trainers from a process that has imported PyTorch, and dividing that one test.
 
 **Three tests failed only with five times as many busy processes as cores:** the ARM conformance tests (a share of 136 for 200 ± 50), a held-out run whose drain took over 120 s, and a mesh run that was `thinned`. None was changed.
 
