@@ -23,7 +23,9 @@ T = TypeVar("T")
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
 MAX_SLICE_BYTES = 4 << 20  # above this, the stages of the sum no longer overlap
 LONGEST_DESCRIPTION = 4096
-GROWTH = 4  # of a large model's slices, from one turn of the grid to the next
+GROWTH = 4  # of a large model's first slices, from one size to the next
+FEW_HOPS, MANY_HOPS = 4, 32  # between these, the least slice shrinks so that its trip takes no longer
+TURNS = 32  # of a row. With 16, the few roots' links were slower than all the others by a tenth.
 MOST_MOVED = 2  # of the other members, for each one that joins or is lost, unless a row comes or goes
 
 
@@ -199,21 +201,28 @@ def _fill_rows(
 def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most: int) -> list[int]:
     """The slices' edges, in elements. `least` and `most` are a slice's usual limits, in bytes.
 
-    Large slices cost fewer messages, but the round ends with the slices that are written last: the first
-    layers', at the vector's start, and the flags at its end. So in a large model those are small. Sizes
-    change only after a whole turn of the grid, so that every stager has as much to do.
+    A slice is copied `hops` times on its way to its root, one copy after another, and as often on its way
+    back. The round ends with one such trip, so a model is cut into `TURNS` turns of a row: the trip is then
+    under a tenth of the exchange, and a stager's messages grow only with the row's length. Where that makes
+    slices small, their messages would cost more than it gains, and there is only one for each root.
+
+    The slices that are written last are the first layers', at the vector's start, and the flags at its end.
+    So in a large model those are small. Sizes change only after every root has had one, so that each has as
+    much to do. See journal/slices-by-the-grid.md.
     """
-    itemsize, grid = model.nbytes // model.elements, width * groups
-    if model.blocks:  # int8 is for thin links, where a hop is slow: about as many slices as float32 has
-        most = max(2 * least, most // 4)
+    itemsize, hops = model.nbytes // model.elements, width + groups - 2
+    roots = width * min(groups, TURNS)
+    # int8 is for thin links, where a hop is slow, and its slices stand for four times as many numbers.
+    most = max(2 * least, most // 4, 0 if model.blocks else min(most, model.nbytes // (TURNS * width)))
     edges, size = [0], 2 * least // itemsize
-    while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * grid:
-        edges += range(edges[-1] + size, edges[-1] + size * grid + 1, size)
+    while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * roots:
+        edges += range(edges[-1] + size, edges[-1] + size * roots + 1, size)
         size *= GROWTH
     start, stop = edges[-1], model.elements - (edges[1] // GROWTH if len(edges) > 1 else 0)
+    least = max(itemsize, least * FEW_HOPS // min(max(FEW_HOPS, hops), MANY_HOPS))
     count = affordable = max(1, (stop - start) * itemsize // least)
-    if affordable >= grid:
-        count = grid * -(-(stop - start) * itemsize // (grid * most))
+    if affordable >= roots:
+        count = roots * -(-(stop - start) * itemsize // (roots * most))
     elif affordable >= width:
         count = affordable // width * width
     edges += (start + (stop - start) * piece // count for piece in range(1, count + 1))

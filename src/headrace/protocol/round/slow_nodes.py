@@ -8,6 +8,9 @@ Each time that the debt reaches its limit, the stager goes down a step.
     relieved    It owns no slices and is no relay, which halves its traffic. Its gradients still count.
     sidelined   No round counts its gradients or waits for them, unless nobody else has any.
 
+A delay holds up every trainer, while a stager that is left out takes only its own with it. So in a large grid
+delays weigh more (`_stake`), and a stager goes down both steps at once, and for longer.
+
 A sidelined stager still sends its slices and is sent the mean. So it is seen to mend at no cost to the rest,
 and stays out for as long as it runs up debt. Whether it could own slices again shows only by trying. Each
 step lasts twice as long as the last time, so those trials grow ever rarer.
@@ -30,6 +33,7 @@ RELIEVED_S, RELIEVED_ROUNDS = 8.0, 200  # the first time: whichever is longer. A
 SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
 AVERAGED_ROUNDS = 32
 FEW = 1 / 8  # of the stagers. So many may be slow at once, and not excuse each other.
+EVEN_STAKE = 64  # stagers, among which a delay counts for what it took
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not held against anybody again
@@ -70,15 +74,20 @@ class _Record:
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
-    def step_down(self, why: str, is_sidelined: bool, round_s: float, now: float) -> None:
+    def step_down(self, why: str, is_sidelined: bool, round_s: float, now: float, stake: float = 1.0) -> None:
         self.debt_s, self.why = _limit_s(round_s) / 2, why
         self.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
         if is_sidelined:
-            self.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
+            self.sidelined.impose(stake * max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
 
 
 def _limit_s(round_s: float) -> float:
     return max(LEAST_LIMIT_S, LIMIT_ROUNDS * round_s)
+
+
+def _stake(stagers: int, relieved: int) -> float:
+    """How many times over a delay counts. Where many have been found slow, the jitter is everybody's."""
+    return max(1.0, stagers / EVEN_STAKE) if relieved < FEW * stagers else 1.0
 
 
 class SlowNodes:
@@ -178,6 +187,9 @@ class SlowNodes:
 
         limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
         few = max(1, int(FEW * len(members)))
+        stake = _stake(len(members), len(self.relieved))
+        # Transits are those of one round, though a large grid is judged only every few.
+        allowed_for_s = min(elapsed_s, round_s or elapsed_s) if stake > 1 else elapsed_s
         latest = heapq.nlargest(few + 1, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
             others = [other for other in latest if other != stager]
@@ -192,7 +204,8 @@ class SlowNodes:
             cost_s = max(own_s, waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
             if stager in self._silent_in and record.relieved.began_at == judged_before:
                 cost_s = 0.0  # the pause that has just relieved it does not sideline it too
-            cost_s -= allowance * elapsed_s + record.others_s
+            cost_s -= allowance * allowed_for_s + record.others_s
+            cost_s = max(cost_s, stake * cost_s)
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
             record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
@@ -201,9 +214,8 @@ class SlowNodes:
             if record.debt_s >= limit_s and is_proven:
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
                 is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
-                record.step_down(
-                    why, (stager in self.relieved or is_held_up) and not is_one_pause, round_s, now
-                )
+                is_both = stager in self.relieved or is_held_up or stake > 1
+                record.step_down(why, is_both and not is_one_pause, round_s, now, stake)
         before = self.relieved
         self._choose(members, now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial

@@ -362,8 +362,8 @@ class Membership:
         # A silence that pulses would not find is no pause. A stager that serves a snapshot has many such.
         overdue = self._sent_before(now - max(longest_s, min(self.patience_s, NOTICED_SHARE * round_s)))
         paused = {stager for stager, seen in self.seen.items() if seen.status and seen.answered_at < overdue}
-        haste = self._vigilance.haste
-        self._vigilance.note(paused.union(self._accused, self._lately_accused), paused, now)
+        haste, rarer = self._vigilance.haste, max(1.0, len(self.seen) / STATUSES_PER_S / MIN_HEARTBEAT_S)
+        self._vigilance.note(paused.union(self._accused, self._lately_accused), paused, now, rarer)
         if self._vigilance.haste > haste:  # no relay will miss the pulses of those that have stopped already
             self._accused |= paused
         self._lately_accused = set()

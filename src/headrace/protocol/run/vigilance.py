@@ -40,13 +40,18 @@ class Vigilance:
         self._vain[stager] = min(vain + 1, MOST)
         return vain < DOUBTED_FROM
 
-    def note(self, silent: set[int], paused: set[int], now: float) -> None:
-        """The `paused` are those of the silent that have left a heartbeat unanswered for long."""
+    def note(self, silent: set[int], paused: set[int], now: float, worth: float = 1.0) -> None:
+        """The `paused` are those of the silent that have left a heartbeat unanswered for long.
+
+        A pause is `worth` more where heartbeats are so many times rarer, and would find it that much later.
+        """
         fading = 0.5 ** ((now - self._counted_at) / HALF_LIFE_S)
+        # One stager's many hiccups show a bad link, for which it is doubted. They say nothing of the rest.
+        hiccups = {stager for stager in self._early - silent if self._vain.get(stager, 0.0) <= 1}
         self._vain = {s: vain * fading for s, vain in self._vain.items() if s not in paused and vain > 0.1}
         self._pauses *= fading
-        self._pauses += bool(paused - self._paused) - HICCUP * bool(self._early - silent)
-        self._pauses = min(max(0.0, self._pauses), MOST)
+        self._pauses += worth * bool(paused - self._paused) - HICCUP * len(hiccups)
+        self._pauses = min(max(0.0, self._pauses), worth * MOST)
         self._early, self._paused, self._counted_at = silent - paused, paused, now
 
 
