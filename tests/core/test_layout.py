@@ -129,3 +129,28 @@ def test_an_int8_gradient_has_small_slices_and_about_as_many_as_float32():
         plain = cut_into_slices(ModelSpec(blocks * 128 + 100, "float32", 1), 4, 2, *limits)
         assert max(b - a for a, b in pairwise(edges)) <= (1 << 18) + int8.ELEMENTS
         assert len(edges) <= 1.05 * len(plain)
+
+
+def sizes_of(routes):
+    return [4 * (hi - lo) for lo, hi in map(routes.bounds, range(routes.slices))]
+
+
+@pytest.mark.parametrize("count", [8, 12, 64, 100, 512, 2048])
+@pytest.mark.parametrize("elements", [1_000_000, 3_333_333, 25_000_000, 100_000_000])
+def test_a_slices_trip_is_a_small_part_of_the_exchange_in_any_grid(count, elements):
+    layout = grid(count, elements)
+    hops = len(layout.groups[0]) + len(layout.groups) - 2
+    largest = max(sizes_of(Routes(layout, ())))
+    share = hops * largest / layout.model.nbytes  # both go there and back
+    assert share <= (0.1 if largest > MAX_SLICE_BYTES // 4 else 0.5)
+
+
+@pytest.mark.parametrize("elements", [1_000_000, 25_000_000, 100_000_000])
+def test_a_stagers_messages_grow_no_faster_than_its_row(elements):
+    slices = [Routes(grid(count, elements), ()).slices for count in (512, 2048, 8192)]
+    assert all(more <= 2 * fewer for fewer, more in pairwise(slices))
+
+
+@pytest.mark.parametrize(("elements", "slices"), [(10_000, 1), (100_000, 3), (1_000_000, 8)])
+def test_a_small_grid_keeps_few_slices_of_a_small_model(elements, slices):
+    assert Routes(grid(8, elements), ()).slices == slices

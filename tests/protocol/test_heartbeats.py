@@ -168,3 +168,23 @@ def test_a_large_grids_leader_is_not_deaf_between_heartbeats_that_it_skips_but_i
     while leader.now < 18:
         leader.heartbeat()
     assert membership.is_deaf(leader.now)
+
+
+def test_where_heartbeats_are_rare_one_pause_makes_the_leader_alert_and_many_stagers_hiccups_end_that():
+    vigilance = Vigilance(0.0)
+    vigilance.note({1}, {1}, 0.0, worth=4)
+    assert vigilance.haste > 1
+    vigilance.note(set(range(2, 10)), set(), 0.0, worth=4)
+    vigilance.note(set(), set(), 0.0, worth=4)
+    assert vigilance.haste == 1
+
+
+def test_one_lossy_link_does_not_end_the_leaders_alertness():
+    vigilance = Vigilance(0.0)
+    for paused in {1}, {2}, {3}:
+        vigilance.note(paused, paused, 0.0)
+    for _ in range(10):
+        vigilance.heeds(4)
+        vigilance.note({4}, set(), 0.0)
+        vigilance.note(set(), set(), 0.0)
+    assert vigilance.haste > 1

@@ -144,3 +144,20 @@ def test_a_peer_whose_own_longest_transit_is_excused_can_bear_witness():
 
     *_, slow = rounds(16, transit_s, 5, lambda me: 5000 if me == 3 else 100)
     assert slow.relieved == {1}
+
+
+@pytest.mark.parametrize(("stagers", "sidelined"), [(32, set()), (256, {1})])
+def test_a_small_delay_sidelines_a_node_only_where_it_holds_up_many(stagers, sidelined):
+    late_s = [0.04]
+    verdicts = rounds(stagers, lambda ends, _: late_s[0] if 1 in ends else 0.002, 40)
+    assert not next(verdicts).relieved
+    assert next(verdicts).sidelined == sidelined
+    late_s[0] = 0.002
+    assert all(slow.sidelined == sidelined for slow in verdicts)  # for longer than a small grid's 1.5 s
+
+
+def test_delays_that_strike_anybody_in_a_large_grid_leave_most_of_it_alone():
+    random, late = Random(0), set()
+    for slow in rounds(128, lambda ends, _: 0.03 if ends & late else 0.002, 60):
+        late = set(random.sample(range(1, 129), 4))
+        assert len(slow.relieved) <= 128 // 8 + 4

@@ -91,7 +91,7 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
     routes = Routes(layout, ())
     stages = stages_of(routes, network, _cards_used(config, routes))
     exchange_s = 2 * sum(map(busiest, stages))  # the mean comes back the way that the gradients went
-    round_s = tail_s(job, routes.model.nbytes, exchange_s, 2 * sum(map(bool, stages)), network)
+    round_s = tail_s(job, routes, exchange_s, 2 * sum(map(bool, stages)), network)
     cycle_s = job.compute_s + round_s
     checkpoint = checkpoint_cost(config, job, network, exchange_s / cycle_s)
     every_s = max(config.training.checkpoint_every_s, checkpoint.takes_s)

@@ -107,8 +107,16 @@ class Network(Struct, frozen=True):
 Stage = dict[tuple[int, int], float]  # how long the slices take that go from one stager to another
 
 
-def tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: Network) -> float:
+def trip_s(routes: Routes, network: Network) -> float:
+    """The slice that is written last is copied to its root and back, one copy after another."""
+    hops = max(map(len, routes.present)) + len(routes.groups) - 2
+    nbytes = routes.bounds(0)[1] * routes.model.nbytes / routes.model.elements
+    return 2 * hops * nbytes / network.link_bytes_s
+
+
+def tail_s(job: Job, routes: Routes, exchange_s: float, stages: int, network: Network) -> float:
     """What a version takes beyond the compute."""
+    wire_bytes = routes.model.nbytes
     rates, shard = RATES[job.team > 1, job.on_gpus], job.model_bytes / job.team
     hop_s, digest_s = network.round_trip_s / 2 + MESSAGE_S, STATE_COPIES * shard / rates.digest
     is_narrow = wire_bytes < job.model_bytes
@@ -124,7 +132,8 @@ def tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: N
 
     written_s = left_over(shard / rates.write)
     on_node_s = left_over((job.on_a_node > 1) * job.on_a_node * wire_bytes / SUM_BYTES_S)
-    summed_s = max(max(written_s, on_node_s) + exchange_s / job.layers, left_over(exchange_s))
+    last_s = max(exchange_s / job.layers, trip_s(routes, network))
+    summed_s = max(max(written_s, on_node_s) + last_s, left_over(exchange_s))
     summed_s += stages * stage_s
     # A trainer that steps ahead checks only its weights.
     offered_s = written_s + shard / rates.check + digest_s / (STATE_COPIES if job.step_ahead else 1)
