@@ -18,6 +18,7 @@ from headrace.core.layout import (
     cut_into_slices,
 )
 from headrace.core.native import int8
+from headrace.stager.view import needs_threads
 
 
 def members(ids):
@@ -131,16 +132,12 @@ def test_an_int8_gradient_has_small_slices_and_about_as_many_as_float32():
         assert len(edges) <= 1.05 * len(plain)
 
 
-def sizes_of(routes):
-    return [4 * (hi - lo) for lo, hi in map(routes.bounds, range(routes.slices))]
-
-
 @pytest.mark.parametrize("count", [8, 12, 64, 100, 512, 2048])
 @pytest.mark.parametrize("elements", [1_000_000, 3_333_333, 25_000_000, 100_000_000])
 def test_a_slices_trip_is_a_small_part_of_the_exchange_in_any_grid(count, elements):
     layout = grid(count, elements)
     hops = len(layout.groups[0]) + len(layout.groups) - 2
-    largest = max(sizes_of(Routes(layout, ())))
+    largest = Routes(layout, ()).largest_bytes
     share = hops * largest / layout.model.nbytes  # both go there and back
     assert share <= (0.1 if largest > MAX_SLICE_BYTES // 4 else 0.5)
 
@@ -154,3 +151,11 @@ def test_a_stagers_messages_grow_no_faster_than_its_row(elements):
 @pytest.mark.parametrize(("elements", "slices"), [(10_000, 1), (100_000, 3), (1_000_000, 8)])
 def test_a_small_grid_keeps_few_slices_of_a_small_model(elements, slices):
     assert Routes(grid(8, elements), ()).slices == slices
+
+
+@pytest.mark.parametrize(
+    ("count", "millions", "has_threads"),
+    [(8, 1, False), (8, 25, True), (64, 25, True), (512, 25, False), (512, 100, True)],
+)
+def test_a_large_models_few_small_slices_do_not_cost_it_its_threads(count, millions, has_threads):
+    assert needs_threads(Routes(grid(count, millions * 10**6), ())) == has_threads

@@ -10,6 +10,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import cached_property, lru_cache
+from itertools import pairwise
 from operator import attrgetter
 from typing import Annotated, Literal, TypeVar
 
@@ -256,7 +257,8 @@ class Routes:
 
     def __init__(self, layout: Layout, suspected: Iterable[int], relieved: Iterable[int] = ()) -> None:
         assert layout.model is not None
-        absent, spared = set(suspected), set(relieved)
+        self.absent = absent = set(suspected)
+        spared = set(relieved)
         self.model, self._layout = layout.model, layout
         self.present = [[m.id for m in group if m.id not in absent] for group in layout.groups]
         self._able = [set(row) - spared or set(row) for row in self.present]  # to own slices
@@ -274,6 +276,11 @@ class Routes:
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
         )
         self.slices = len(self._edges) - 1
+
+    @cached_property
+    def largest_bytes(self) -> int:
+        """Of any slice. Most of the vector is in slices of about that size."""
+        return max(hi - lo for lo, hi in pairwise(self._edges)) * (self.model.nbytes // self.model.elements)
 
     def bounds(self, piece: int) -> tuple[int, int]:
         """The elements of a slice."""

@@ -37,7 +37,7 @@ THREADS_FROM_SLICES = 16  # of that size. The loop moves a smaller model in a fe
 
 def needs_threads(routes: Routes) -> bool:
     """Whether the model and its slices are large enough to be moved and summed on threads, and striped."""
-    return routes.model.nbytes >= THREADS_FROM_BYTES * max(routes.slices, THREADS_FROM_SLICES)
+    return min(routes.largest_bytes, routes.model.nbytes / THREADS_FROM_SLICES) >= THREADS_FROM_BYTES
 
 
 class View:
