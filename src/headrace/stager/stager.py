@@ -242,7 +242,7 @@ class Stager(Receiver):
             (s.replica.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1
         )
         self._uplink.tick(has_trainers=bool(self.trainers.active()), holds=holds)
-        self._reducer.links.tick()
+        self._reducer.tick()
         self.trainers.tick()
         self._donor.step(Ticked())
         self._followers.tick()
@@ -363,6 +363,7 @@ class Stager(Receiver):
                 transits=self._reducer.links.transits.slowest(version),
                 load=view.load.nbytes,
                 steps_down=view.steps_down,
+                unanswered=self._reducer.unanswered() if waiting[1] else (),
             ),
             catch_up=CatchUpStatus(
                 log=self._log.newest_run,

@@ -222,6 +222,10 @@ class Arrivals:
             self.note(peer)
         self._received[link] = received
 
+    def pass_over(self, link: Link) -> None:
+        """What has come on it since the last look is no sign of progress."""
+        self._received[link] = link.received
+
     def note(self, peer: int) -> None:
         if peer not in self._arrived_at:
             self._arrived_at = {other: self._arrived_at[other] for other in self.recent()}

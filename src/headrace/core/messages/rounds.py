@@ -65,5 +65,12 @@ class WantSlices(Message):
     parts: Weight
 
 
+class Hail(Message):
+    """Asks whether this link works, or answers that it does: see protocol/round/reach.py."""
+
+    attempt: int
+    is_answer: bool = False
+
+
 class Bye(Message):
     """The sender will send nothing more on this link."""

@@ -110,6 +110,7 @@ class SumStatus(Struct, array_like=True, gc=False):
     transits: tuple[tuple[int, Amount], ...] = ()  # the peers whose slices took longest in this round
     load: Natural = 0  # bytes: see protocol/round/transits.py
     steps_down: Natural = 0  # under the last leader: 1 if it was relieved, and 2 if it was sidelined too
+    unanswered: tuple[int, ...] = ()  # while it is `waiting`: see protocol/round/reach.py
 
 
 class CatchUpStatus(Struct, array_like=True, gc=False):

@@ -31,6 +31,7 @@ from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
 from headrace.protocol.round.checkers import Checkers
 from headrace.protocol.round.disputes import Disputes
+from headrace.protocol.round.reach import find_cut
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -479,10 +480,16 @@ class Coordinator:
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
         offering = set(planned.partials.values())
-        quarantined = self._quarantine.blame(stage, gaps, self.routes.present, offering, self.version, now)
+        slow = self.slow_nodes
+        cut = find_cut(planned.attempt, statuses, self.routes, gaps, offering, slow.relieved)
+        slow.relieve(cut.ends, membership.seen, self.times.round_s(statuses), now)
+        quarantined = self._quarantine.blame(stage, cut, self.routes.present, offering, self.version, now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
-        return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
+        notices = _tell_of_slow(cut.ends & slow.relieved, set(), slow, membership)
+        if quarantined or not notices:
+            notices.append(Notice(logging.WARNING, text))
+        return [*notices, *self._fail_plan(why, now)]
 
     def _awaited(self, now: float) -> set[int]:
         """The silent stagers that stay in the plan: all, once their part of the sum is done.

@@ -41,6 +41,7 @@ HELD_UP = 3  # times a silence: a longer transit has another cause
 
 LATE_SLICES = "its slices are slow to arrive"
 SILENCES = "it keeps falling silent"
+BROKEN_LINK = "its link to another stager is broken"
 SLOW_BEFORE = "the last leader found it slow"
 
 
@@ -141,6 +142,14 @@ class SlowNodes:
         """These have brought a whole attempt to a standstill, so they go down both steps at once."""
         for stager in stagers:
             self._records.setdefault(stager, _Record()).step_down(LATE_SLICES, True, round_s, now)
+        self._choose(members, now)
+
+    def relieve(self, ends: set[int], members: Collection[int], round_s: float, now: float) -> None:
+        """These cannot reach each other: see reach.py. Neither is slow, so neither has any debt for it."""
+        for stager in ends:
+            record = self._records.setdefault(stager, _Record())
+            record.step_down(BROKEN_LINK, False, round_s, now)
+            record.debt_s = 0.0
         self._choose(members, now)
 
     def inherit(self, statuses: list[Status], members: Collection[int], now: float) -> None:

@@ -32,7 +32,8 @@ from headrace.core.stored.records import Joined, Lost, Phase
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
-from headrace.protocol.round.cuts import Gap, choose_culprits
+from headrace.protocol.round.cuts import choose_culprits
+from headrace.protocol.round.reach import Cut
 from headrace.protocol.round.round import Reported
 from headrace.protocol.run.vigilance import NOTICED_SHARE, Vigilance
 
@@ -584,9 +585,10 @@ class HeartbeatSkipping:
 class Quarantine:
     """Chooses the stagers that are left out of rounds because links between stagers are cut.
 
-    When an attempt stands still, each stager says whose slices it lacks. One end of each such gap is
-    quarantined. If the next attempt stands still too, all but one side of the cut are added (cuts.py). They
-    come back together a few seconds later, and if the cut is still there they all go again.
+    When an attempt stands still, each stager says whose slices it lacks and whom it cannot reach. The cut's
+    far side is quarantined (reach.py), and one end of each gap that is left. If the next attempt stands still
+    too, all but one side of the cut are added (cuts.py). They come back together a few seconds later, and if
+    the cut is still there they all go again.
 
     That costs a stalled attempt, so a stager is *stranded*, and stays out, while it cannot fetch the updates
     that it missed: it is still cut off, or its link is too slow. A few must keep pace to come back. Half or
@@ -615,11 +617,13 @@ class Quarantine:
         return now <= self._until + SAME_CUT_S
 
     def blame(
-        self, stage: int, gaps: list[Gap], rows: list[list[int]], offering: set[int], version: int, now: float
+        self, stage: int, cut: Cut, rows: list[list[int]], offering: set[int], version: int, now: float
     ) -> set[int]:
         """Returns who is newly quarantined. Some of `offering`, who have gradients, are always left."""
         self._stalls = self._stalls + 1 if self._missed == version + 1 else 1
-        culprits = choose_culprits(self._stalls, stage, gaps, rows, offering, self._random)
+        near = [[stager for stager in row if stager not in cut.far_side] for row in rows]
+        culprits = choose_culprits(self._stalls, stage, cut.gaps, near, offering - cut.far_side, self._random)
+        culprits |= cut.far_side
         is_same_cut = self._stalls > 1 or self.lately(now)
         if not is_same_cut or offering <= self._stagers | culprits:
             self._stagers, self._for_s = culprits, FIRST_QUARANTINE_S

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Bye, Message, Slice, WantSlices, Withdrawn
+from headrace.core.messages import Bye, Hail, Message, Slice, WantSlices, Withdrawn
 from headrace.protocol.round.transits import Transits
 from headrace.stager.view import View
 
@@ -122,7 +122,9 @@ class GradientLinks(Receiver):
         if isinstance(message, Slice):
             self.transits.note_slice(peer, message.sent_at, self._view.version, self._view.host.now())
             self._view.load.note("in", len(payload), self._view.version)
-        if isinstance(message, Slice | WantSlices | Withdrawn):
+        if isinstance(message, Hail):
+            self._view.slices_from.pass_over(link)
+        if isinstance(message, Slice | WantSlices | Withdrawn | Hail):
             self._busy.add(peer)
             return self._on_message(peer, message, payload)
         if self._current.get(peer) is link:

@@ -14,7 +14,7 @@ import numpy as np
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import NOTHING, Link, new_id
 from headrace.core.layout import ModelSpec
-from headrace.core.messages import ATTEMPT_BITS, Message, Slice
+from headrace.core.messages import ATTEMPT_BITS, Hail, Message, Slice
 from headrace.core.native.sums import Vector, add
 from headrace.core.stored.records import Decision
 from headrace.protocol.effects import (
@@ -31,6 +31,7 @@ from headrace.protocol.effects import (
 )
 from headrace.protocol.round.allreduce import AllReduce, Assigned, Event, LinkRestored, Received, Summed
 from headrace.protocol.round.attempt import MEAN
+from headrace.protocol.round.reach import Hails, neighbours
 from headrace.stager.training.peers import GradientLinks
 from headrace.stager.view import View
 
@@ -71,6 +72,7 @@ class Reducer:
         self._tokens = new_id(view.host.random)  # a trainer may outlive this stager, and meet another
         self._events: deque[Event] = deque()
         self._broken: set[int] = set()
+        self._hails = Hails()
         self._unhurried: list[Send] = []
         self._traced: dict[str, int] = {}  # the last attempt for which each mark was made
 
@@ -90,6 +92,23 @@ class Reducer:
         stored = {lo for lo, _ in result.stored}
         begun = [link for lo, (link, _) in list(result.placed.items()) if link and lo not in stored]
         return any(self.links.peer_of(link) in view.slices_from.recent() for link in begun)
+
+    def unanswered(self) -> tuple[int, ...]:
+        """The peers that seem to be out of reach."""
+        return self._hails.unanswered(self.machine.planned, self._view.patience_s, self._view.clock())
+
+    def tick(self) -> None:
+        self.links.tick()
+        view, attempt = self._view, self.machine.planned
+        orders = view.assignment.round if view.assignment else None
+        # Until the round closes, an attempt stands still whenever the trainers write nothing.
+        if not (view.routes and orders and orders.closes_in_s == 0) or self._hails.attempt == attempt:
+            return
+        if debtors := self.machine.waiting(view.clock())[1]:
+            peers = sorted(neighbours(view.routes, view.group, view.me).union(debtors) - {view.me})
+            self._hails.begin(attempt, peers, view.clock())
+            for peer in peers:
+                self._send(Send(peer, Hail(attempt)))
 
     def on_assignment(self) -> None:
         view = self._view
@@ -212,6 +231,8 @@ class Reducer:
             return self._view.host.after(RESEND_S, partial(self._resend, peer))
         self._broken.remove(peer)
         self.step(LinkRestored(peer))
+        if self._hails.awaits(peer, self.machine.planned):
+            self._send(Send(peer, Hail(self.machine.planned)))
 
     def _fits(self, message: Slice, nbytes: int) -> bool:
         model, assignment = self._view.layout.model, self._view.assignment
@@ -238,7 +259,12 @@ class Reducer:
         return self._view.memory.scratch(nbytes)
 
     def _on_message(self, peer: int, message: Message, payload: Bytes) -> None:
-        if not isinstance(message, Slice):
+        if isinstance(message, Hail):
+            if message.is_answer:
+                self._hails.hear(peer, message.attempt)
+            else:
+                self._send(Send(peer, Hail(message.attempt, is_answer=True)))
+        elif not isinstance(message, Slice):
             self.step(Received(peer, message))
         elif self._fits(message, len(payload)):
             self._trace_slice(message, "received")
