@@ -97,10 +97,10 @@ def test_a_trainer_behind_a_broken_link_can_leave():
 def test_a_node_that_is_left_out_hands_its_samples_over_in_the_drain():
     with story(homes=tuple(range(5)), put_samples=200, staging={"stock": "memory"}) as run:
         run.wait(2.0)
-        owner, mate = first_row(run)[:2]
+        owner, *mates = first_row(run)[:3]
         drain(run)
         run.until("no more come", lambda: run.assignment.samples.last_samples)
-        run.cut(owner, [mate])
+        run.cut(owner, mates)  # the ends of a single broken link would both stay in
         run.until("one is left out", lambda: run.assignment.round.suspected)
         (out,) = (n for n in range(5) if run.stager_id(f"stager-{n}") in run.assignment.round.suspected)
         run.next(Block, sender=f"stager-{out}", within_s=0.9)

@@ -115,3 +115,13 @@ def test_a_silent_stager_stays_in_the_plan_only_if_the_sums_are_done(is_summed):
     leader.at(0.5, *(sealed(s, attempt=attempt, share=7 * (is_summed and s in owners)) for s in everybody))
     leader.silent = {4}
     assert leader.at(0.6) == ("SUMMING", everybody if is_summed else [1, 2, 3])
+
+
+@pytest.mark.parametrize(("stagers", "left_out"), [(8, {2}), (32, {1, 2})])
+def test_among_many_a_failed_plan_does_not_take_back_one_that_would_begin_late(stagers, left_out):
+    leader = Leader(stagers)
+    leader.silent = {1}
+    leader.at(0.3, *map(computing, range(2, stagers + 1)))
+    leader.silent = {2}
+    assert leader.at(0.4) == ("COLLECTING", list(range(3, stagers + 1)))
+    assert leader.rounds.suspected == left_out

@@ -11,7 +11,7 @@ that only one version is ever being decided.
 """
 
 import logging
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import count
@@ -46,7 +46,7 @@ from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.times import RoundTimes
 from headrace.protocol.round.vote import Turnout, Vote, Voters
-from headrace.protocol.round.waiting import Waiting
+from headrace.protocol.round.waiting import MANY_PARTIALS, Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
 # A new leader waits up to this long for every stager, or it would make a version of the first few to answer.
@@ -446,7 +446,9 @@ class Coordinator:
         if self.round.can_be_rerouted(now):
             if layout := self._newer_layout():
                 return [*effects, AdoptLayout(layout), Then(Reroute()), Then(Resurvey(frozen))]
-            effects += self._reroute(now)
+            # A failed plan is no reason to take back one that would begin late, and keep many waiting.
+            is_midway = planned and not self.round.planned and len(planned.partials) >= MANY_PARTIALS
+            effects += self._reroute(now, self.suspected if is_midway else ())
         return effects + self._survey(frozen, now)
 
     def _check_plan(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
@@ -519,7 +521,7 @@ class Coordinator:
         assert published is not None
         return published.layout if published.layout.epoch != self.layout.epoch else None
 
-    def _reroute(self, now: float) -> list[CoordinatorEffect]:
+    def _reroute(self, now: float, still_out: Iterable[int] = ()) -> list[CoordinatorEffect]:
         membership, layout = self._membership, self._newer_layout()
         # New routes have every slice sent again, on the very links that those who catch up are waiting for.
         is_held = (
@@ -529,7 +531,7 @@ class Coordinator:
         )
         kept_out = self._quarantined & membership.seen.keys() if is_held else set()
         self._quarantined = self._quarantine.at(now, self.version, membership) | kept_out
-        suspected = membership.suspected(now) | self._quarantined
+        suspected = membership.suspected(now).union(self._quarantined, still_out)
         relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
