@@ -239,8 +239,8 @@ REVERSALS = [
     Reversal(
         "I11",
         "one pause sidelines nobody, though it holds up the round",
-        fixed="(stager in self.relieved or is_held_up) and not is_one_pause",
-        before="(stager in self.relieved and not is_one_pause) or is_held_up",
+        fixed="is_both and not is_one_pause",
+        before="(is_both and not is_one_pause) or is_held_up",
     ),
     Reversal(
         "I11",

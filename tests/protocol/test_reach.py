@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.layout import Layout, Member, ModelSpec, Routes
-from headrace.protocol.round.reach import Cut, Hails, find_cut, neighbours
+from headrace.protocol.round.reach import FoundCut, Hails, find_cut, neighbours
 from tests.protocol.rig import status
 
 ATTEMPT, ALL = 5, set(range(1, 13))
@@ -35,7 +35,7 @@ def test_a_hail_is_unanswered_only_once_it_is_overdue_and_only_in_its_own_attemp
 
 @pytest.mark.parametrize("side", [{1}, {1, 2, 3, 4}, {1, 5, 9}, {1, 2, 6, 7, 11}])
 def test_the_smaller_side_is_left_out(side):
-    assert found(parting(side)) == Cut(side, set(), [])
+    assert found(parting(side)) == FoundCut(side, set(), [])
 
 
 def test_unless_only_it_has_gradients():
@@ -47,12 +47,12 @@ def test_one_that_was_silent_meanwhile_is_left_out_with_the_far_side():
 
 
 def test_both_ends_of_a_single_broken_link_are_relieved():
-    assert found(lambda ends: ends == {1, 2}, [(1, 2)]) == Cut(set(), {1, 2}, [])
+    assert found(lambda ends: ends == {1, 2}, [(1, 2)]) == FoundCut(set(), {1, 2}, [])
 
 
 def test_but_not_a_second_time_nor_where_one_end_has_several():
-    assert found(lambda ends: ends == {1, 2}, relieved={1, 2}) == Cut(set(), set(), [(1, 2)])
-    assert found(lambda ends: ends in ({1, 2}, {1, 3})) == Cut(set(), set(), [(1, 2), (1, 3)])
+    assert found(lambda ends: ends == {1, 2}, relieved={1, 2}) == FoundCut(set(), set(), [(1, 2)])
+    assert found(lambda ends: ends in ({1, 2}, {1, 3})) == FoundCut(set(), set(), [(1, 2), (1, 3)])
 
 
 def test_nor_if_that_leaves_a_row_no_owner():
@@ -61,4 +61,4 @@ def test_nor_if_that_leaves_a_row_no_owner():
 
 @pytest.mark.parametrize("case", [{"is_broken": bool}, {"is_broken": parting({1}), "is_trickling": True}])
 def test_slow_links_show_no_sides(case):
-    assert found(gaps=[(1, 2)], **case) == Cut(set(), set(), [(1, 2)])
+    assert found(gaps=[(1, 2)], **case) == FoundCut(set(), set(), [(1, 2)])

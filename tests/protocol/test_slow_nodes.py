@@ -159,5 +159,6 @@ def test_a_small_delay_sidelines_a_node_only_where_it_holds_up_many(stagers, sid
 def test_delays_that_strike_anybody_in_a_large_grid_leave_most_of_it_alone():
     random, late = Random(0), set()
     for slow in rounds(128, lambda ends, _: 0.03 if ends & late else 0.002, 60):
-        late = set(random.sample(range(1, 129), 4))
+        late.clear()
+        late.update(random.sample(range(1, 129), 4))
         assert len(slow.relieved) <= 128 // 8 + 4

@@ -42,7 +42,7 @@ class Hails:
         return tuple(sorted(self._unanswered)) if is_overdue else ()
 
 
-class Cut(NamedTuple):
+class FoundCut(NamedTuple):
     far_side: set[int]  # to be left out
     ends: set[int]  # of single broken links, to be relieved
     gaps: list[Gap]  # what neither explains
@@ -55,7 +55,7 @@ def find_cut(
     gaps: list[Gap],
     offering: set[int],
     relieved: Collection[int],
-) -> Cut:
+) -> FoundCut:
     """Some of `offering`, who have gradients, are always on the near side."""
     heard = {status.stager for status in statuses}
     broken = {
@@ -70,14 +70,14 @@ def find_cut(
     sides = _sides(routes, heard, links) if broken else []
     near = max(sides, key=lambda side: (len(side & offering), len(side)), default=set())
     if len(near) < 2 or near.isdisjoint(offering):  # it may be that every link is slow
-        return Cut(set(), set(), gaps)
+        return FoundCut(set(), set(), gaps)
     far_side = set[int]().union(*sides) - near
     if far_side:  # those that were cut from their relays are about to answer again, from an unknown side
         far_side |= routes.absent
     inner = sorted(sorted(link) for link in links if link.isdisjoint(far_side))
     if ends := _ends_to_relieve(inner, broken, routes, near, relieved):
-        return Cut(far_side, ends, [])
-    return Cut(far_side, set(), [(one, other) for one, other in inner])
+        return FoundCut(far_side, ends, [])
+    return FoundCut(far_side, set(), [(one, other) for one, other in inner])
 
 
 def _sides(routes: Routes, heard: set[int], broken: set[frozenset[int]]) -> list[set[int]]:

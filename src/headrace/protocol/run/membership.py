@@ -33,7 +33,7 @@ from headrace.protocol.effects import Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
 from headrace.protocol.round.cuts import choose_culprits
-from headrace.protocol.round.reach import Cut
+from headrace.protocol.round.reach import FoundCut
 from headrace.protocol.round.round import Reported
 from headrace.protocol.run.vigilance import NOTICED_SHARE, Vigilance
 
@@ -617,7 +617,7 @@ class Quarantine:
         return now <= self._until + SAME_CUT_S
 
     def blame(
-        self, stage: int, cut: Cut, rows: list[list[int]], offering: set[int], version: int, now: float
+        self, stage: int, cut: FoundCut, rows: list[list[int]], offering: set[int], version: int, now: float
     ) -> set[int]:
         """Returns who is newly quarantined. Some of `offering`, who have gradients, are always left."""
         self._stalls = self._stalls + 1 if self._missed == version + 1 else 1
