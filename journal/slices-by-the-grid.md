@@ -8,19 +8,20 @@ Every figure here is **modelled,** from one seed, unless it says otherwise.
 Each link must carry two models. Beyond that, the slice that is written last makes a *trip*: it is copied `hops = width + rows − 2` times on its way to its root, one copy after another, and as often back.
 At 512 nodes, 4 MB had 16 slices, so the trip was 23 MB, or six models. Each slice also costs a stager four messages.
 
-So a model is cut into 32 turns of a row (`core/layout.py`). The trip is then under a tenth of the exchange in any grid, and messages grow as the row's length and not as N. Three limits come from what a message costs.
+With a slice for every stager, the trip is at most one model in any grid, and all links have the same load. That was the rule already, and two limits on it were wrong (`core/layout.py`).
 
-| Limit | Why |
-|---|---|
-| No slice is over 4 MB, as before | The stages would not overlap |
-| Under 1 MB, slices are made smaller only until each root has one | 8 stagers keep their 8 slices at 1 M. More had cost them a fifth more processor time. |
-| The least slice shrinks as its trip grows, from 128 KB among 8 nodes to 16 KB | So the least trip stays at 1 MB, up to 32 hops |
+| Limit | Now | Why |
+|---|---|---|
+| The least slice was 128 KB | Beyond 32 stagers it shrinks with the square of the hops, to 16 KB | A small model then has a slice for every stager, up to about 256 |
+| There was no limit on the roots | 32 turns of a row | The trip is then under a tenth of the exchange, and messages grow as the row's length and not as N |
+
+Up to 32 stagers, the cut is as it was.
 
 ## The options
 
 These are from a model with every slice, the real `Routes`, 60 µs a message and no leader. Each is the ms from the backward pass's end until all have the mean, with the number of slices. Thin is 560 Mbit/s, and fast 16 Gbit/s.
 
-| | Nodes | Ideal | Before | 32 turns, rounded down, with graded first turns | Small slices for 2 × hops, growing fourfold | **Chosen** |
+| | Nodes | Ideal | Before | 32 turns, rounded down, with graded first turns | Small slices for 2 × hops, growing fourfold | 32 turns down to 1 MB, in any grid |
 |---|---|---|---|---|---|---|
 | Thin, 1 M | 8 | 29 | 83 (8) | **184** (4) | 83 (8) | 83 (8) |
 | | 64 | 32 | 96 (30) | 63 (60) | 57 (66) | 57 (66) |
@@ -38,12 +39,17 @@ These are from a model with every slice, the real `Routes`, 60 µs a message and
 | | 64 | 20 | 27 (265) | **60** (199) | **44** (223) | **32** (331) |
 | | 512 | 21 | 83 (512) | 74 (529) | 73 (705) | 83 (512) |
 
-Where the chosen cut is the same as another column's, its figure was copied. It is slower than before in two rows, by 1 and 5 ms.
+Where the last column's cut is the same as another's, its figure was copied. **The chosen cut** is the last column's at 1 M and at 512 nodes, and otherwise the old one.
+
+The last column gains 7 to 12% of a version on full links among 8 nodes, and was built first (`patches/smaller-slices-in-small-grids.patch`, for the commit that adds it). It was **measured** on loopback, on a quiet machine of 32 cores, three times in turn.
+With 1 MB on 16 trainers it had 12 slices for 8, and `allreduce` took 24.6, 25.3 and 24.0 ms against 23.4, 22.5 and 24.1. The runs of 25 M and 64 MB were mostly cut off before they printed a time, but used 3% more processor time.
+So it was dropped for small grids. It needs a whole race, on loopback and on capped links.
+
 At 2,048 nodes, 100 M have 1,024 slices where they had 2,048. `benchmarks slices` counts 4,156 messages for a stager there, against 8,188.
 
 - **16 turns** were slower on full links: 1,368 ms against 1,082, at 25 M on 512 thin nodes. The few roots have too much to do.
 - **A least slice of 32 KB or 11 KB,** at 1 M on 512 nodes, took 77 and 53 ms on thin links, and 15 and 28 on fast ones. The cut does not know the links' speed, so 16 KB is between.
-- **Threads** went by the mean slice, which would have lost them at 25 M on 64 nodes. They now go by the largest.
+- **Threads** went by the mean slice, which the last column would have cost 25 M on 64 nodes. They now go by the largest.
 
 ## Where the time went after a pause
 
@@ -74,7 +80,7 @@ With 128 nodes on thin links and a pause every 2 s, the share was 0.79 both with
 ## Wrong guesses
 
 - **That slices should grow from the vector's start, each as large as what lies before it over `hops`.** That hides every trip on paper. But the last layer then has hundreds of messages, and on fast links those are the tail.
-- **That small grids needed no change.** With 25 M on full links, 8 nodes lost 0.3 s to slices of 4 MB.
+- **That small grids needed no change.** With 25 M on full links, 8 nodes lose 0.3 s to slices of 4 MB, and still do.
 
 ## What is left
 

@@ -25,7 +25,7 @@ MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
 MAX_SLICE_BYTES = 4 << 20  # above this, the stages of the sum no longer overlap
 LONGEST_DESCRIPTION = 4096
 GROWTH = 4  # of a large model's first slices, from one size to the next
-FEW_HOPS, MANY_HOPS = 4, 32  # between these, the least slice shrinks so that its trip takes no longer
+FEW_HOPS, MOST_SHRINKING = 10, 8  # beyond those of 32 stagers, the least slice shrinks, to 16 KB
 TURNS = 32  # of a row. With 16, the few roots' links were slower than all the others by a tenth.
 MOST_MOVED = 2  # of the other members, for each one that joins or is lost, unless a row comes or goes
 
@@ -203,9 +203,9 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     """The slices' edges, in elements. `least` and `most` are a slice's usual limits, in bytes.
 
     A slice is copied `hops` times on its way to its root, one copy after another, and as often on its way
-    back. The round ends with one such trip, so a model is cut into `TURNS` turns of a row: the trip is then
-    under a tenth of the exchange, and a stager's messages grow only with the row's length. Where that makes
-    slices small, their messages would cost more than it gains, and there is only one for each root.
+    back, and the round ends with one such trip. So there is a slice for every stager, and a larger grid has
+    smaller ones. But `TURNS` of a row bring the trip under a tenth of the exchange, so no more stagers than
+    that need be roots, and a stager's messages grow only with the row's length.
 
     The slices that are written last are the first layers', at the vector's start, and the flags at its end.
     So in a large model those are small. Sizes change only after every root has had one, so that each has as
@@ -213,14 +213,14 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     """
     itemsize, hops = model.nbytes // model.elements, width + groups - 2
     roots = width * min(groups, TURNS)
-    # int8 is for thin links, where a hop is slow, and its slices stand for four times as many numbers.
-    most = max(2 * least, most // 4, 0 if model.blocks else min(most, model.nbytes // (TURNS * width)))
+    if model.blocks:  # int8 is for thin links, where a hop is slow: about as many slices as float32 has
+        most = max(2 * least, most // 4)
     edges, size = [0], 2 * least // itemsize
     while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * roots:
         edges += range(edges[-1] + size, edges[-1] + size * roots + 1, size)
         size *= GROWTH
     start, stop = edges[-1], model.elements - (edges[1] // GROWTH if len(edges) > 1 else 0)
-    least = max(itemsize, least * FEW_HOPS // min(max(FEW_HOPS, hops), MANY_HOPS))
+    least = max(itemsize, least // MOST_SHRINKING, least * FEW_HOPS**2 // max(FEW_HOPS, hops) ** 2)
     count = affordable = max(1, (stop - start) * itemsize // least)
     if affordable >= roots:
         count = roots * -(-(stop - start) * itemsize // (roots * most))
