@@ -66,7 +66,7 @@ class Node:
             (written := Stretches()).add(len(slot) * layer // LAYERS, len(slot))
             self._time(partial(self._reducer.step, Stream(ME, [slot], 1, written)))
         for peer, message in (arrivals := list(self._arrivals(base))):
-            (outbox := Outbox()).add(message, (slot[message.lo : message.hi],))
+            (outbox := Outbox()).add(message, (slot[:SLICE_ELEMENTS],))
             link, theirs = self._peers[peer]
             outbox.write(theirs)
             self._time(link._on_readable)
@@ -78,8 +78,7 @@ class Node:
         return self._spent_s, len(arrivals)
 
     def _arrivals(self, base: int) -> Iterator[tuple[int, Slice]]:
-        routes = self._routes
-        check = checksum(np.ones(routes.bounds(0)[1], np.float32))  # all are of one size
+        routes, check = self._routes, checksum(np.ones(SLICE_ELEMENTS, np.float32))
         for piece in reversed(range(routes.slices)):
             (lo, hi), owner, root = routes.bounds(piece), routes.owner(0, piece), routes.root(piece)
             for mate in routes.present[0][1:] if owner == ME else ():

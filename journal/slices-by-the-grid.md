@@ -45,7 +45,7 @@ The last column gains 7 to 12% of a version on full links among 8 nodes, and was
 With 1 MB on 16 trainers it had 12 slices for 8, and `allreduce` took 24.6, 25.3 and 24.0 ms against 23.4, 22.5 and 24.1. The runs of 25 M and 64 MB were mostly cut off before they printed a time, but used 3% more processor time.
 So it was dropped for small grids. It needs a whole race, on loopback and on capped links.
 
-At 2,048 nodes, 100 M have 1,024 slices where they had 2,048. `benchmarks slices` counts 4,156 messages for a stager there, against 8,188.
+At 2,048 nodes, 100 M have 1,024 slices where they had 2,048. That halves a stager's messages.
 
 - **16 turns** were slower on full links: 1,368 ms against 1,082, at 25 M on 512 thin nodes. The few roots have too much to do.
 - **A least slice of 32 KB or 11 KB,** at 1 M on 512 nodes, took 77 and 53 ms on thin links, and 15 and 28 on fast ones. The cut does not know the links' speed, so 16 KB is between.
