@@ -101,8 +101,8 @@ class Feeder:
         return not self._sender.drained or any(s.reader.unread for s in self._sources if not s.ended)
 
     @property
-    def rings(self) -> int:
-        return len(self._sources)
+    def readers(self) -> list[RingReader]:
+        return [source.reader for source in self._sources]
 
     @property
     def feeders(self) -> int:

@@ -137,6 +137,10 @@ class Outlets:
         is_late = now > self._stopped_at + SEND_S + FILE_S
         return is_late or all(outlet.feeder.has_filed_all for outlet in self._outlets.values())
 
+    def unfinished_readers(self) -> list[RingReader]:
+        """Those of which an attached run has yet to send some sample, or to file some record."""
+        return [reader for outlet in self._outlets.values() for reader in outlet.feeder.readers]
+
     def close(self) -> None:
         """Their claims stay in the rings, for the next feeder."""
         self._is_closed = True
@@ -265,7 +269,7 @@ class Outlets:
                 feeder.leave(at_once=True)
             if feeder.has_filed_all:
                 self._leave_rings(feeder)
-            if now > outlet.withdrawn_at + FILE_S or feeder.rings > len(self._rings) + MOST_LEFT_RINGS:
+            if now > outlet.withdrawn_at + FILE_S or len(feeder.readers) > len(self._rings) + MOST_LEFT_RINGS:
                 self._end(name)
         self._share_out()
         for shared in list(self._rings.values()):

@@ -9,9 +9,11 @@ import os
 import select
 import signal
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from headrace.client.close_detector import CloseDetector
 from headrace.core.native.atomics import require_ordering
@@ -50,38 +52,57 @@ Line = socket.socket | io.FileIO  # to a rank, which it breaks with: its connect
 log = logging.getLogger(__name__)
 
 
+class HandedRing(NamedTuple):
+    """What a feeder leaves to the next one in its process, which could not find that of a gone rank."""
+
+    inode: int
+    memory: mmap.mmap
+    line: Line | None  # None if the rank has gone
+
+
 def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     """Returns once the run has closed."""
     start_logging("feeder", node_name(node))
     require_ordering()
     check_settled(run)
-    detector = CloseDetector(run)
-    while why := _serve(run, node, host, detector):
+    detector, rings = CloseDetector(run), list[HandedRing]()
+    while why := _serve(run, node, host, detector, rings):
         log.warning("%s; starting again as a new one", why)
         if why == OUTLASTED:
             detector = CloseDetector(run)
         gc.collect()  # unmaps the rings of ranks that have gone
 
 
-def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector) -> str:
-    """One feeder's life. Returns why another must follow, if one must."""
+def _serve(
+    run: Run, node: str | None, host: str | None, detector: CloseDetector, rings: list[HandedRing]
+) -> str:
+    """One feeder's life. Returns why another must follow, if one must. `rings` pass from one to the next."""
+
+    def end() -> None:
+        if service.outlets.goes_on() or service.feeder.is_outdated or service.outlets.are_done():
+            real.stop()
+        else:
+            real.after(SIGNAL_S, end)
 
     def on_closed() -> None:
         # Or else the detector ends it, once the keepers have gone and cannot end the next one too.
         if service.feeder.is_outdated or not service.outlets.goes_on():
-            real.stop()
+            end()
 
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), on_closed)
     service.outlets.watch()
-    service.collect_rings()
+    service.collect_rings(rings)
+    rings.clear()
     real.after(FOREIGN_S, service.look_for_foreign_ranks)
     _leave_at_signals(real, service.feeder, service.outlets)
     uplink = service.feeder.uplink
-    detector.watch(real, lambda: uplink.rooted, real.stop, lambda: uplink.has_had_farewell)
+    detector.watch(real, lambda: uplink.rooted, end, lambda: uplink.has_had_farewell)
     try:
         real.run()
         why = OUTDATED if service.feeder.is_outdated else OUTLASTED if service.outlets.goes_on() else ""
+        if service.outlets.goes_on():
+            rings += service.hand_on_rings()
     finally:
         service.close()
         real.close()
@@ -115,6 +136,7 @@ class FeederService:
         self._names.serve(host.after, self._take_listener, self._retire)
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[Line, RingSource] = {}
+        self._inodes = WeakKeyDictionary[mmap.mmap, int]()  # of the rings that are still mapped
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._unreadable: list[OtherVersion] = []  # until they are counted
         self._complain = ThrottledLog()
@@ -137,18 +159,43 @@ class FeederService:
             self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
 
-    def collect_rings(self) -> None:
+    def collect_rings(self, handed: Sequence[HandedRing] = ()) -> None:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""
+        for ring in handed:
+            self._collect(*ring)
+        inodes = {ring.inode for ring in handed}
         for peer, inode, memory in find_rings(self._run, self._node):
-            try:
-                source = self._attach(memory)
-            except ValueError as error:
-                self._complain("a ring", str(error))
+            if inode in inodes:
                 peer.close()
             else:
-                self._collected[inode] = source, peer
-                self._admit(peer, source)
-                self._host.watch(peer.fileno(), partial(self._on_readable, peer))
+                self._collect(inode, memory, peer)
+
+    def hand_on_rings(self) -> list[HandedRing]:
+        """Before the close of one whose attached runs go on. Their ranks stay connected."""
+        lines = {source.reader.buffer: line for line, source in self._ranks.items()}
+        needed = lines.keys() | {reader.buffer for reader in self.outlets.unfinished_readers()}
+        for line in lines.values():
+            self._host.unwatch(line.fileno())
+            del self._ranks[line]
+        return [
+            HandedRing(inode, ring, lines.get(ring)) for ring, inode in self._inodes.items() if ring in needed
+        ]
+
+    def _collect(self, inode: int, memory: mmap.mmap, line: Line | None) -> None:
+        try:
+            source = self._attach(inode, memory)
+        except ValueError as error:
+            self._complain("a ring", str(error))
+            if line:
+                self._hang_up(line)
+            return
+        if line is None:
+            self.outlets.hung_up(source)
+            return
+        if isinstance(line, io.FileIO):
+            self._collected[inode] = source, line
+        self._admit(line, source)
+        self._host.watch(line.fileno(), partial(self._on_readable, line))
 
     def _look_for_lost_rings(self) -> None:
         """A note waits until its rank goes: one that /proc hides offers its ring only at its next call."""
@@ -295,7 +342,7 @@ class FeederService:
     def _take_offer(self, peer: socket.socket) -> None:
         try:
             inode, memory = receive_ring(self._run, peer)
-            source, found_by = self._collected.pop(inode, None) or (self._attach(memory), None)
+            source, found_by = self._collected.pop(inode, None) or (self._attach(inode, memory), None)
         except BlockingIOError:
             return
         except (ValueError, OSError) as error:
@@ -334,11 +381,12 @@ class FeederService:
                 self.feeder.report_counts(rows)
             ring.buffer = None
 
-    def _attach(self, memory: mmap.mmap) -> RingSource:
+    def _attach(self, inode: int, memory: mmap.mmap) -> RingSource:
         reader = self._open(memory)
         if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
             raise ValueError("its rank has hung up once already")
         source = self.outlets.attach(reader, partial(self._empty, memory, reader))
+        self._inodes[memory] = inode
         self._forget_note(reader.rank, reader.opened_ns)  # second: a rank that writes later sees it taken
         return source
 

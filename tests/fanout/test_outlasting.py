@@ -1,0 +1,55 @@
+"""A feeder that goes on for the attached runs begins anew after the first run's close, and loses nothing."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from headrace.core.stored.records import RankClosed
+from headrace.launch.attachment import Attachment
+from tests.producer.rig import World
+
+
+@pytest.mark.parametrize(
+    "ends", ["before, with all sent", "before, and is seen to", "before", "between the two", "after"]
+)
+def test_the_next_feeder_sends_the_last_steps_and_the_ending_of_a_rank_that_ends(tmp_path, ends):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+    with closing(World(tmp_path / "first")) as first, closing(World(tmp_path / "other", "id = 1")) as other:
+        Attachment(other.run, first.run).ask_for_samples(other.run)
+        first.feeder()
+        old, host = first.feeders["node"]
+        old.outlets.watch()
+        out = first.producer()
+        receipt = out.put(0, x=np.ones(4))
+        first.until(lambda: receipt.staged or first.delivered(receipt))  # the other run has heard nothing
+        if ends.endswith("all sent"):
+            other.until(lambda: first.run_for(0.01) or (receipt.staged and other.delivered(receipt)))
+            other.until(
+                lambda: (
+                    first.run_for(0.01)
+                    or not old.outlets._rings[next(iter(old._ranks.values()))].claims.held_bytes
+                )
+            )
+        if ends.startswith("before"):
+            out.close()
+        if ends.endswith("all sent"):  # its memory is given back, though the other run lacks its ending
+            first.until(lambda: not old.outlets._rings)
+        if ends.endswith("seen to"):
+            first.until(lambda: first.keeper.of(RankClosed))
+
+        rings = old.hand_on_rings()
+        old.close()
+        host.close()
+        if ends == "between the two":
+            out.close()
+        first.feeder()
+        new, _ = first.feeders["node"]
+        new.outlets.watch()
+        new.collect_rings(rings)
+        out.close()
+
+        other.until(lambda: first.run_for(0.01) or (other.keeper.of(RankClosed) and other.delivered(receipt)))
+        assert [row.how for row in other.keeper.of(RankClosed)] == ["finished"]
+        assert len(other.delivered(receipt)) == 4
