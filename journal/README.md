@@ -23,7 +23,6 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 | Subject | What is left | Entry |
 |---|---|---|
-| The main trainer | Its lease ends with its stager, so a script's own save can be skipped (1020). That is new. | [unchecked steps](unchecked-steps.md) |
 | A faulty node's step | It still rests on that node alone if every other is lost, has left or, among three or more, is cut from it; or if a stop's deadline passes | [unchecked steps](unchecked-steps.md) |
 | Two nodes | A pause of one stops the other after a log of updates (8044). The check's R2 and R3 make no allowance for that. | [unchecked steps](unchecked-steps.md) |
 | `chance` | For a rank that is short of room it is a count, and no draw's odds (N99). One share for the three planners would end that. | [true chances](true-chances.md) |

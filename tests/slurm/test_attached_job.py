@@ -57,5 +57,7 @@ def test_a_simulations_own_job_feeds_an_attached_run_while_the_first_training_co
     with free_keepers(1) as (address,):
         site.run(*HEADRACE, "move", other.directory, "--keepers", address)
         ledger = headrace.Ledger.open(other.directory, at_hand=True)
+    logs = [*user.directory.glob("logs/feeder*.log"), *other.directory.glob("logs/keeper*.log")]
+    print(user.notes.read("put")[-1].put, said, *(log.read_text() for log in logs), sep="\n")
     assert (ledger.open_ranges(), ledger.audit()) == ([], [])
     assert "run_ended" not in ledger.totals()["dropped"]

@@ -600,7 +600,8 @@ class Leader:
         is_landing = self.commit_log.is_starting_afresh
         has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
         is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
-        link.send(Answer(published.pointer, status, self._metrics.pack() if history else b"", is_retraining))
+        packed, latest = self._metrics.pack() if history else b"", self.commit_log.pointer.decision
+        link.send(Answer(published.pointer, status, packed, is_retraining, main=latest.main if latest else 0))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -132,3 +132,4 @@ class Answer(Message):
     metrics_history: bytes = b""  # if it was asked for, and the keeper has it yet
     is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
     donor: Member | None = None  # if WantDonor asked for one, and there is one
+    main: int = 0  # the trainer that the latest version names as the main one

@@ -15,6 +15,7 @@ from contextlib import closing, contextmanager, suppress
 from functools import partial
 from typing import Any
 
+from headrace.client.client import REPLY_S
 from headrace.client.close_detector import LOOK_EVERY_S, CloseDetector
 from headrace.client.exits import has_command_joined, tell_launcher_of_joining
 from headrace.core.columns import Bytes
@@ -22,6 +23,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import (
     Abandon,
+    Ask,
     BatchRef,
     Dismiss,
     EvalBatch,
@@ -36,6 +38,7 @@ from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.team.alone import Line
+from headrace.transport.keepers import ask
 from headrace.transport.memory import ArenaView, give_back, private_view
 from headrace.transport.presence import Seat
 
@@ -63,17 +66,22 @@ class StagerLink:
     def is_up(self) -> bool:
         return self._connection is not None
 
-    def holds_lease(self, until: float) -> bool:
-        """Whether no other trainer can have become the main one, by this lease. It reads no message.
+    def is_still_main(self, trainer: int, lease_until: float) -> bool:
+        """Whether no other trainer has become the main one. It reads none of the stager's messages.
 
-        A stager that has died may be replaced at once, so its lease ends with its link.
+        A stager that has died may be replaced at once, so its lease ends with its link. The leader is then
+        asked, since a trainer dials again only within its loop's calls.
         """
-        connection = self._connection
-        if until == math.inf or connection is None or until < time.monotonic():
-            return until == math.inf
-        hang_ups = select.poll()
-        hang_ups.register(connection.fileno(), select.POLLRDHUP)
-        return not hang_ups.poll(0)
+        if lease_until == math.inf or self._access.has_left:
+            return lease_until == math.inf
+        if connection := self._connection:
+            hang_ups = select.poll()
+            hang_ups.register(connection.fileno(), select.POLLRDHUP)
+            if not hang_ups.poll(0):
+                return time.monotonic() <= lease_until
+        if self._driver.machine.has_version and (answer := ask(self._parts.run, Ask(), REPLY_S).answer):
+            return answer.main == trainer
+        return False
 
     @contextmanager
     def working(self) -> Iterator[None]:

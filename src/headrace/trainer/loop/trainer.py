@@ -201,7 +201,7 @@ class Trainer:
         if not self._team.is_captain or driver.machine.missed_the_end or named not in (0, self.id):
             return False
         # A snapshot names nobody, as when a validation has outlasted the log or the run. Its stager knows.
-        return self._link.holds_lease(driver.lease_until if named else driver.granted_until)
+        return self._link.is_still_main(self.id, driver.lease_until if named else driver.granted_until)
 
     @property
     def metrics(self) -> dict[str, float]:
