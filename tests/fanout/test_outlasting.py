@@ -10,6 +10,12 @@ from headrace.launch.attachment import Attachment
 from tests.producer.rig import World
 
 
+def arrived(world):
+    """The next feeder may send a block again, to the stager that has it."""
+    spans = [block.span for stager in world.stagers for block, _ in stager.blocks]
+    return {priority for span in spans for priority in range(span.lo, span.hi)}
+
+
 @pytest.mark.parametrize(
     "ends", ["before, with all sent", "before, and is seen to", "before", "between the two", "after"]
 )
@@ -50,6 +56,6 @@ def test_the_next_feeder_sends_the_last_steps_and_the_ending_of_a_rank_that_ends
         new.collect_rings(rings)
         out.close()
 
-        other.until(lambda: first.run_for(0.01) or (other.keeper.of(RankClosed) and other.delivered(receipt)))
+        other.until(lambda: first.run_for(0.01) or (other.keeper.of(RankClosed) and len(arrived(other)) >= 4))
         assert [row.how for row in other.keeper.of(RankClosed)] == ["finished"]
-        assert len(other.delivered(receipt)) == 4
+        assert arrived(other) == {0, 1, 2, 3}
