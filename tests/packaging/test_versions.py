@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "44a791de40c3de3b",
+    9: "e16a192662d46733",
 }
 
 RECORDS = {
