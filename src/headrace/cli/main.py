@@ -537,11 +537,24 @@ def move(
 @app.command(rich_help_panel=ROLES)
 def go_on(
     run_dir: RunDir,
-    without: Annotated[str, Option(metavar="INDEX,...", help="The keepers that are gone for good.")],
+    without: Annotated[str, Option(metavar="INDEX,...", help="The keepers that are gone for good.")] = "",
+    without_nodes: Annotated[
+        str, Option(metavar="NAME,...", help="The training nodes that are, as `status` names them.")
+    ] = "",
 ) -> None:
-    """Let keepers that wait for another go on. If one of them has an old disk, commits may be lost."""
+    """End a wait for keepers or training nodes that are gone.
+
+    Without a keeper, commits may be lost if another has an old disk. Without a node, what only its trainers
+    held is undone.
+    """
+    from headrace.client.gone_nodes import go_on_without_nodes
     from headrace.storage.etcd.roll_call import go_on_without
 
+    if bool(without) == bool(without_nodes):
+        raise HeadraceError("Name either keepers, with --without, or training nodes, with --without-nodes.")
+    if without_nodes:
+        go_on_without_nodes(Run.open(run_dir), [name.strip() for name in without_nodes.split(",")])
+        return print("The run no longer waits for them. If another keeper takes over first, say so again.")
     indices = {int(word) if word.strip().isdecimal() else -1 for word in without.split(",")}
     go_on_without(Run.open(run_dir), indices)
     print("The keepers go on. Give the one that is gone an empty directory, if it is ever started again.")

@@ -33,6 +33,7 @@ from headrace.core.stored.records import FileRef
 
 EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
 JOINED_VARIABLE = "HEADRACE_JOINED_FILE"
+PULSES = 20  # how often a trainer touches that file in `hung_after_s`
 MOST_JOBS = 256  # that are remembered
 
 

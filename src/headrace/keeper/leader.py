@@ -71,6 +71,7 @@ from headrace.protocol.recovery.schedule_events import (
     ConsiderRestore,
     DigestLookedUp,
     LookUpDigest,
+    NodesGone,
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
@@ -311,6 +312,8 @@ class Leader:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
+            elif message.gone_nodes:
+                self._step_checkpoints(NodesGone(message.gone_nodes))
             elif message.call_off:
                 self.writer.step(CallOff(message.call_off))
             elif message.keep_checkpoint is not None:
@@ -591,6 +594,7 @@ class Leader:
             "copies": count_copies(self._keepers.copies(commit, now), status["committed"]),
             "etcd_leader": self._store.leader,
             "error": error or None,
+            "awaited_nodes": self._checkpoints.absences.unreached_names,
             "long_gaps": self._gaps.describe(),
         }
         wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)

@@ -16,6 +16,7 @@ from headrace.core.settings.privacy import SAFE_PATH
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import FileRef
 from headrace.launch.supervisor import Child
+from headrace.transport.loop import NOTICE_VARIABLE
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 # These are for a simulation whose ranks each have cores of their own. A machine's trainers and roles share
@@ -74,6 +75,7 @@ class ChildFactory:
             "HEADRACE_NAME",
             JOINED_VARIABLE,
             MEMBER_VARIABLE,
+            NOTICE_VARIABLE,
             *(() if is_rank else BINDING_VARIABLES),
         ):
             env.pop(inherited, None)

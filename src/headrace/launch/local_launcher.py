@@ -192,7 +192,7 @@ class LocalLauncher(Launcher):
         return child
 
     def look(self) -> LaunchSeen:
-        self._trainers.follow_orders()
+        self._trainers.tend()
         exits, stage = self._simulations_exits(), self.lifecycle.stage
         failing = {child.name: child.complaint() for child in self.supervisor.failing()}
         for name in failing.keys() - self._told_of:

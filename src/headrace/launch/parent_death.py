@@ -26,6 +26,7 @@ def become(launcher: int, command: list[str]) -> None:
         sys.exit(1)
     for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
         signal.signal(ignored_by_python, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # for silence.py, though a shell's `&` has had it ignored
     try:
         os.execvp(command[0], command)
     except OSError as error:

@@ -70,6 +70,7 @@ NOTES = {
     "train_on_versions": "Or for this many versions. If both are set, the first to be reached ends the run.",
     "wait_for_trainer_s": "How long to wait for busy trainers that are needed, before undoing their work.",
     "wait_for_node_s": "The same for a node on which no stager answers, whose trainers may have died.",
+    "hung_after_s": "A launcher restarts a trainer that makes no call for so long; 0 for wait_for_trainer_s.",
     "compact_after_mb": "Segments of the ledger are compacted into Parquet when they come to this much.",
     "shrink_after_s": "Older records keep a sample's state and reason, not its version; 0 keeps all.",
     "scrub_mb_s": "The rate at which each keeper reads its copy of the ledger, to find and repair damage.",

@@ -23,11 +23,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from headrace.client.exits import JOINED_VARIABLE
+from headrace.client.exits import JOINED_VARIABLE, joined_processes
 from headrace.core.errors import INCOMPLETE
 from headrace.core.stored.records import Phase
 from headrace.launch import parent_death
 from headrace.transport import process_tree
+from headrace.transport.loop import NOTICE_VARIABLE
 
 log = logging.getLogger(__name__)
 
@@ -81,6 +82,7 @@ class Child:
     held: bool = field(default=False, init=False)
     done: bool = field(default=False, init=False)  # down, and never to be started again
     ended: bool = field(default=False, init=False)  # the launcher killed it, so its exit says nothing
+    is_interrupted: bool = field(default=False, init=False)  # as hung, so any exit counts as a kill
     starts: int = field(default=0, init=False)
     started_at: float = field(default=0.0, init=False)
     due_at: float = field(default=0.0, init=False)
@@ -138,7 +140,7 @@ class Child:
 class Supervisor:
     def __init__(self, phase: Callable[[], Phase | None] = lambda: None) -> None:
         """`phase` is the run's. It is asked for only when a user's program has failed."""
-        self._phase = phase
+        self.phase = phase
         self.children: dict[str, Child] = {}
         self.failure: str | None = None  # why it supervises no more
         self._restarting = True
@@ -197,6 +199,20 @@ class Supervisor:
             if pid := self.pid(child):
                 os.kill(pid, number)
 
+    def interrupt(self, child: Child, start: int, number: int) -> None:
+        """Have that start of a trainer end, and the next follow. A wrapper might not pass the signal on."""
+        with self._changed:
+            if child.process and child.starts == start:
+                child.is_interrupted = True
+                if number != signal.SIGKILL and (joined := self._joined(child)):
+                    process_tree.terminate(joined, number)
+                else:
+                    _signal(child, number)
+
+    def _joined(self, child: Child) -> list[process_tree.ProcessStat]:
+        pids = joined_processes(child.joined_file)
+        return [each for each in self.processes(child) if each.pid in pids]
+
     def processes(self, child: Child) -> list[process_tree.ProcessStat]:
         """Its own, and all that it has started."""
         return process_tree.trees_of([self.pid(child)], self._mark, child.mark)
@@ -244,7 +260,7 @@ class Supervisor:
                 self._changed.notify_all()
 
     def _tend(self, child: Child) -> None:
-        if child.process and _has_exited(child.process):
+        if child.process and _has_exited(child.process) and not self._is_committing(child):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
                 process_tree.kill_trees([], self._mark, child.mark)
@@ -256,12 +272,23 @@ class Supervisor:
             child.done = True
         elif not child.held and time.monotonic() >= child.due_at:
             # A program that fails after its loop must not do what follows the loop again, with no model.
-            if child.starts and not child.is_role and self._phase() in (Phase.CLOSING, Phase.CLOSED):
+            if child.starts and not child.is_role and self.phase() in (Phase.CLOSING, Phase.CLOSED):
                 child.done = True
             elif child.starts and not child.may_restart():
                 child.due_at = time.monotonic() + ASK_AGAIN_S
             else:
                 self._try_to_start(child)
+
+    def _is_committing(self, child: Child) -> bool:
+        """Whether a scheduler's notice has ended a wrapper, whose trainers are still leaving the run."""
+        assert child.process is not None
+        if not (child.is_trainer and NOTICE_VARIABLE in child.env):
+            return False
+        ending = os.waitid(os.P_PID, child.process.pid, os.WEXITED | os.WNOWAIT)
+        assert ending is not None
+        code = ending.si_status if ending.si_code == os.CLD_EXITED else -ending.si_status
+        others = (each for each in self._joined(child) if each.pid != ending.si_pid)
+        return signal_in(code) == signal.SIGTERM and any(others)
 
     def _try_to_start(self, child: Child) -> None:
         try:
@@ -274,7 +301,7 @@ class Supervisor:
         else:
             child.start_error = ""
             # A rank's new start takes the failed one's place, even if a stop ends it.
-            if child.failed_with and child.name.startswith("rank") and self._phase() is Phase.RUNNING:
+            if child.failed_with and child.name.startswith("rank") and self.phase() is Phase.RUNNING:
                 child.failed_with = 0
 
     def _start(self, child: Child) -> None:
@@ -303,6 +330,8 @@ class Supervisor:
         self._kill(child)  # until the leader is reaped, no stranger can have the group's number
         self._tell_guard(-child.process.pid)
         code, child.process = child.process.wait(), None
+        if child.is_interrupted:
+            code, child.is_interrupted = -signal.SIGKILL, False
         if not (child.ended or self._closing):
             child.failed_with = code
         child.code = code
@@ -342,7 +371,7 @@ class Supervisor:
         # A role may choose to crash and start afresh; only a refusal, or failing at once, counts against it.
         settled_s = ROLE_SETTLED_S if child.is_role and child.code != 2 else SETTLED_S
         # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
-        excused = was_killed(child.code) and (child.is_role or self._phase() is not Phase.DRAINING)
+        excused = was_killed(child.code) and (child.is_role or self.phase() is not Phase.DRAINING)
         self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
         child.struck_after_s = max(child.struck_after_s, lived_s) if child.strikes else 0.0
         child.done |= child.finished
@@ -351,7 +380,7 @@ class Supervisor:
         child.strikes = strikes
         child.due_at = time.monotonic() + min(first_pause_s * 2 ** min(strikes, 10), LONGEST_PAUSE_S)
         if strikes >= STRIKES and not child.is_role:
-            child.done = not (child.is_trainer and self._phase() in (None, Phase.RUNNING))
+            child.done = not (child.is_trainer and self.phase() in (None, Phase.RUNNING))
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]

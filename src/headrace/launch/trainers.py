@@ -28,6 +28,7 @@ from headrace.client.training_order import (
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Phase
+from headrace.launch.silence import SilenceWatch
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.launch.team import one_trainers_command, team_command, team_size
 
@@ -109,6 +110,7 @@ class LaunchedTrainers:
         self._originals: dict[str, Child] = {}  # by name, with the launcher's own command
         self._candidates: dict[str, Child] = {}  # by their trainers' names
         self._changing = threading.Lock()
+        self._silences = SilenceWatch(run.config.training, supervisor)
 
     def enlist(self, trainer: Child) -> Child:
         """Returns the process to start for it, which runs the current command."""
@@ -116,8 +118,13 @@ class LaunchedTrainers:
             self._originals[trainer.name] = trainer
             return self._following(trainer.name, self.landed)
 
+    def tend(self) -> None:
+        """Call it every so often while the run is open."""
+        self.follow_orders()
+        self._silences.look(time.monotonic())
+
     def follow_orders(self) -> None:
-        """Call it every so often, and once more after the close."""
+        """Call it once more after the close."""
         with self._changing, suppress(HeadraceError):  # the file system may be away for a while
             landed, out = _standing_orders(self._run)
             names = [name for name in self._originals if name in self._supervisor.children]

@@ -3,6 +3,7 @@ ends it.
 """
 
 import gc
+import os
 import signal
 import threading
 import time
@@ -17,6 +18,8 @@ import uvloop
 T = TypeVar("T")
 Action = Callable[[], object]
 
+# Set where SIGTERM is a scheduler's notice to every process, of which the launcher makes an orderly close.
+NOTICE_VARIABLE = "HEADRACE_TERM_IS_NOTICE"
 WORKER_THREADS = 8
 ROUND_UP_S = 0.00051  # uvloop rounds a delay to the nearest millisecond
 
@@ -128,6 +131,8 @@ class Loop:
             self._uv.stop()
 
     def _on_signal(self, number: int, _frame: Any) -> None:
+        if number == signal.SIGTERM and NOTICE_VARIABLE in os.environ:
+            return
         self._failure = self._failure or SystemExit(128 + number)
         self._uv.call_soon_threadsafe(self._uv.stop)
 

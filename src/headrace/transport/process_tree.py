@@ -71,10 +71,10 @@ def kill(processes: Iterable[ProcessStat]) -> None:
                 os.kill(process.pid, number)
 
 
-def terminate(processes: Iterable[ProcessStat]) -> None:
+def terminate(processes: Iterable[ProcessStat], number: int = signal.SIGTERM) -> None:
     for process in _still_there(processes):
         with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(process.pid, signal.SIGTERM)
+            os.kill(process.pid, number)
 
 
 def joining(processes: Iterable[ProcessStat]) -> list[ProcessStat]:

@@ -144,6 +144,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         yield Finding("unaccounted", "Samples are unaccounted for", evidence, "run `headrace audit`")
     if run.is_decided:
         yield from _bad_endings(run)
+    if run.overflowed:
+        yield diverging.overflow_finding(run.overflowed)
     if current.lately.blocked[0] > BLOCK_LIMIT_MS:
         blocked_ms, step, rank = current.lately.blocked
         yield Finding(
@@ -173,6 +175,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if exits.gave_up:
         yield Finding("launch_failed", "The launch failed", exits.gave_up, "see the logs")
     never = not run.is_trained
+    if never and run.overflowed:
+        yield diverging.overflow_finding(run.overflowed)
     if never and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     in_vain = run.since_opened.offered and not run.since_opened.updated

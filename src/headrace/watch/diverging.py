@@ -17,18 +17,45 @@ def figures(
     watch, counts = metrics_history.loss_watch, metrics_history.current.lately.counts
     if not (onset := watch.divergence(counts.get(f"dropped/{Reason.NON_FINITE}", 0) > 0)):
         return None
-    history = pointer.history if pointer else ()
-    kept = [each.version for each in history if not (is_undone(each, history) or each.is_damaged)]
-    good = max((version for version in kept if version <= onset.last_good), default=None)
+    good = _kept_up_to(onset.last_good, pointer)
     return {
         "after_version": max(0, onset.last_good),
         "loss": watch.level if watch.onset else watch.recent[-1],
         "good_loss": onset.good_loss,
         "good_checkpoint": good,
-        "command": shlex.join(
-            ["headrace", "retrain", str(run_dir), "--from", "scratch" if good is None else str(good)]
-        ),
+        "command": _way_back(run_dir, good),
     }
+
+
+def overflow_figures(
+    metrics_history: MetricsHistory, pointer: CommitPointer | None, run_dir: Path
+) -> dict[str, Any] | None:
+    """The overview's key `overflowed`. The last finite checkpoint may have diverged already."""
+    if (kept := metrics_history.overflows.kept) is None:
+        return None
+    diverging = figures(metrics_history, pointer, run_dir)
+    command = diverging["command"] if diverging else _way_back(run_dir, _kept_up_to(kept, pointer))
+    return {"finite_checkpoint": kept, "command": command}
+
+
+def overflow_finding(overflowed: dict[str, Any]) -> Finding:
+    evidence = (
+        "weights that are not finite are never committed, so training goes back to the last finite "
+        f"checkpoint, which was version {overflowed['finite_checkpoint']}"
+    )
+    advice = f"lower the script's learning rate, and start it with `{overflowed['command']}`"
+    return Finding("overflowed", "The weights overflowed", evidence, advice)
+
+
+def _kept_up_to(version: int, pointer: CommitPointer | None) -> int | None:
+    history = pointer.history if pointer else ()
+    kept = [each.version for each in history if not (is_undone(each, history) or each.is_damaged)]
+    return max((each for each in kept if each <= version), default=None)
+
+
+def _way_back(run_dir: Path, version: int | None) -> str:
+    source = "scratch" if version is None else str(version)
+    return shlex.join(["headrace", "retrain", str(run_dir), "--from", source])
 
 
 def finding(diverging: dict[str, Any]) -> Finding:

@@ -192,6 +192,7 @@ def compose(
     situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits, attendance)
     situation.commit = pointer.commit if pointer else None
     situation.diverging = diverging.figures(metrics_history, pointer, run.directory)
+    situation.overflowed = diverging.overflow_figures(metrics_history, pointer, run.directory)
     rates = panels.rates(current.lately)
     if closed or not live:
         rates |= panels.average_rates(metrics_history.pace, status["samples"]["used"])
@@ -204,6 +205,7 @@ def compose(
         "copies_in_words": describe_copies({"committed": -1} | status),
         "succeeded": succeeded(situation),
         "diverging": situation.diverging,
+        "overflowed": situation.overflowed,
         "blocks": panels.blocks(metrics_history.blocks),
         "curves": panels.curves(metrics_history),
         "periods": panels.periods(metrics_history.periods.all, current.step_s),

@@ -31,7 +31,8 @@ class Situation:
     exits: Exits | None  # if the run has closed under a launcher
     attendance: FinalAttendance | None = None  # if it has closed
     commit: Commit | None = None  # the latest
-    diverging: dict[str, Any] | None = None  # see diverging.py
+    diverging: dict[str, Any] | None = None  # see diverging.py, as for the next
+    overflowed: dict[str, Any] | None = None
 
     @property
     def finished(self) -> bool:

@@ -111,6 +111,7 @@ class Ask(Message):
     metrics_history: bool = False
     keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the history must hold it
     call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
+    gone_nodes: tuple[Name, ...] = ()  # by name: silent ones that are gone for good, so not to be waited for
 
 
 class Stop(Message):

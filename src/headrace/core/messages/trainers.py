@@ -226,6 +226,7 @@ class Reached(Message):
     answers: bool
     has_copy: bool = False  # of the version before, from which it computed this one
     is_repeated: bool = False  # it has computed this state twice
+    has_overflowed: bool = False  # that is how it has gone wrong
 
 
 class Save(Message):

@@ -22,6 +22,7 @@ from pyroaring import BitMap
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.monitoring.divergence import LossWatch
 from headrace.core.monitoring.measures import MOST_METRICS, keep_latest
+from headrace.core.monitoring.overflows import Overflows
 from headrace.core.stored import migrations
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -357,6 +358,7 @@ class MetricsHistory(Struct):
     periods: Periods = field(default_factory=Periods)
     loss_watch: LossWatch = field(default_factory=LossWatch)
     scores: dict[str, Curve] = field(default_factory=dict)
+    overflows: Overflows = field(default_factory=Overflows)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
@@ -367,6 +369,7 @@ class MetricsHistory(Struct):
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)
+        self.overflows.enter(entry)
         if isinstance(entry, Version):
             self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):

@@ -154,6 +154,7 @@ class TrainingSettings(Section, frozen=True):
     train_on_versions: Count = 0
     wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/recovery/absences.py
     wait_for_node_s: Positive = 60.0  # whose trainers may be alive, though no stager answers for it
+    hung_after_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # launch/silence.py; 0 for wait_for_trainer_s
 
     def __post_init__(self) -> None:
         if (self.train_on_s or self.train_on_versions) and not self.replay_share:
@@ -164,6 +165,11 @@ class TrainingSettings(Section, frozen=True):
         if self.checkpoint_history_mb == "auto":
             return max(10_000 * MB, 4.1 * checkpoint_bytes)  # four, whose headers differ in length
         return self.checkpoint_history_mb * MB
+
+    @property
+    def longest_silence_s(self) -> float:
+        """Before a launcher restarts a trainer."""
+        return self.hung_after_s or self.wait_for_trainer_s
 
     @property
     def holds_out(self) -> bool:

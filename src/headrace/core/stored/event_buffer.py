@@ -205,6 +205,8 @@ class EventBuffer:
                 relayed.append((row.rank, row.stream, row.number, row.step is not None))
             elif isinstance(row, TrainerEvent):
                 trainers[row.trainer] = row.name
+                if row.what == "overflowed":
+                    self.counts[row.what] += 1
             elif isinstance(row, Superseded):
                 superseded.add(row.process)
         batch = EventBatch(

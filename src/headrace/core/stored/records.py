@@ -272,7 +272,9 @@ class Followed(Record):
     process: int
 
 
-TrainerNews = Literal["attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused"]
+TrainerNews = Literal[
+    "attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused", "overflowed"
+]
 
 
 class TrainerEvent(Record):
@@ -322,7 +324,7 @@ class EventBatch(Record):
     # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
     # "offered_bytes", "staged", "held_out", "dropped/REASON", "dropped_bytes/REASON", and "holding", the
     # change in how many unused samples the writer has. "unread_starts" are those that no feeder read, and
-    # "doubted" the samples that were on a link when it broke.
+    # "doubted" the samples that were on a link when it broke. "overflowed" counts those TrainerEvents.
     counts: dict[Name, Tally]
     opened_ranks: list[Int31]
     finished_ranks: list[Int31]

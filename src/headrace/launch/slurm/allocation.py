@@ -4,6 +4,7 @@ import os
 import re
 import shlex
 import subprocess
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import product
@@ -23,6 +24,7 @@ RESOURCE_FIELDS = (
     "cpus-per-tres",
     *(f"tres-per-{x}" for x in ("job", "node", "socket", "task")),
 )
+PREEMPTION_FIELDS = ("PreemptTime", "StartTime", "EndTime")
 UNSET = "N/A"
 # Variables that no step gets. srun would apply the batch script's counts of tasks, and takes its memory from
 # the job without being told. The rest can only be those of a step from which this job was submitted.
@@ -64,6 +66,7 @@ class Allocation:
         self._name = f"{first['ArrayJobID']}_{first['ArrayTaskID']}" if is_task else self.id
         self.components = [self._expand(row["NodeList"]) for row in rows]  # several, if it is heterogeneous
         self.nodes = [node for component in self.components for node in component]
+        self.is_preempted = False  # when `living_nodes` last asked
 
     @property
     def own_env(self) -> dict[str, str]:
@@ -73,22 +76,25 @@ class Allocation:
     def living_nodes(self) -> list[str]:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
-            living = {node for row in self._rows("NodeList") for node in self._expand(row["NodeList"])}
+            rows = self._rows("NodeList", *PREEMPTION_FIELDS)
+            self.is_preempted = any(preempted_at(row) for row in rows)
+            living = {node for row in rows for node in self._expand(row["NodeList"])}
             # Slurm may give a component that has lost all its nodes new ones, on which no step runs.
             self.nodes = [node for node in self.nodes if node in living] or self.nodes
         return self.nodes
 
     def seconds_left(self) -> float:
-        """The time until the job's limit.
+        """The time until the job's limit, or until the end of a preemption's notice.
 
         The query has a short timeout, since it is made when little is left.
         """
         try:
-            rows = self._rows("TimeLeft", timeout_s=HURRIED_ANSWER_S)
+            rows = self._rows("TimeLeft", *PREEMPTION_FIELDS, timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
         limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
-        return min(map(parse_duration, limited), default=float("inf"))
+        graces = (max(0.0, at - time.time()) for at in map(preempted_at, rows) if at)
+        return min([*map(parse_duration, limited), *graces], default=float("inf"))
 
     def submitted_at(self) -> float:
         """The end of the second in which the job was submitted or, if it has been, last requeued."""
@@ -235,6 +241,14 @@ def inherited_prefixes(env: Mapping[str, str], job: Mapping[str, str]) -> Iterat
         yield "SLURM_RESTART_COUNT="
     if "SLURM_STEP_ID" in env:  # a batch script has none of its own
         yield from ("SLURM_STEP", "SLURM_CPU_BIND", "SLURM_MEM_BIND")
+
+
+def preempted_at(job: Mapping[str, str]) -> int:
+    """When a job that has had notice is to end, or 0. One from before a requeue does not count."""
+    if not all(job[field].isdecimal() for field in PREEMPTION_FIELDS):
+        return 0
+    notice, start, end = (int(job[field]) for field in PREEMPTION_FIELDS)
+    return end if notice >= start else 0
 
 
 def gpus_on_every_node(details: str, job: str) -> int:

@@ -60,9 +60,17 @@ from headrace.launch.reaper import IDLE_S, LateStarts
 from headrace.launch.record import Launch
 from headrace.launch.rundir import check_keepers_have_locks, claim_directory, create_run, free_keepers
 from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.gone_nodes import tell_of_gone_nodes
 from headrace.launch.slurm.node import NodeSpec, this_node
 from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
-from headrace.launch.slurm.shell import LOCKS_S, JobShell, Options, requeue, time_limit_warnings
+from headrace.launch.slurm.shell import (
+    ASK_SLURM_EVERY_S,
+    LOCKS_S,
+    JobShell,
+    Options,
+    requeue,
+    time_limit_warnings,
+)
 from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation, read_starts
@@ -242,6 +250,7 @@ class SlurmJob(JobShell, Launcher):
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
         self._training_failure = ""
+        self._tell_at = 0.0  # of nodes that are gone
         self._has_opened = self._has_heeded_cut = self._may_make_up = False
 
     def start(self) -> None:
@@ -311,12 +320,17 @@ class SlurmJob(JobShell, Launcher):
     def look(self) -> LaunchSeen:
         status, nodes, placement = live_status(self.run), self._nodes, self._placement
         nodes.look()
+        self.note_notice(nodes.has_notice)
         if not (self.lifecycle.closing or self._has_opened) and status.get("phase") == "running":
             self._has_opened = True
             note_begun(self.run)
             self.launch.record.hand_on(goes_on=False)
         feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
-        exits = self.look_at_simulations(is_amiss=not status.get("trainers") or status["feeders"] < feeders)
+        awaited = status.get("awaited_nodes")
+        exits = self.look_at_simulations(
+            is_amiss=bool(awaited) or not status.get("trainers") or status["feeders"] < feeders
+        )
+        self._tell_of_gone_nodes(awaited)
         lacks_nodes = set(placement.trainers).isdisjoint(self._allocation.nodes)
         is_in_doubt = self.lifecycle.stage is LaunchStage.DRAINING or nodes.failed
         if status.get("phase") == "running" and not (status["trainers"] or nodes.failed or lacks_nodes):
@@ -393,6 +407,12 @@ class SlurmJob(JobShell, Launcher):
             argv, cwd = command_after_requeue(self.run, argv, allocation.id)
         spec = NodeSpec.of(self.run, self._placement, argv, options.trainers_per_node, "", self.may_requeue)
         return Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
+
+    def _tell_of_gone_nodes(self, awaited: list[str] | None) -> None:
+        """Again and again, since a new leader has not heard it, and Slurm may give a node up later."""
+        if awaited and time.monotonic() >= self._tell_at:
+            self._tell_at = time.monotonic() + ASK_SLURM_EVERY_S
+            tell_of_gone_nodes(self.run, self._allocation, self._nodes.spec, awaited)
 
     def _breakdown(self) -> str:
         if not self._placement.has_most_keepers(self._allocation.nodes):

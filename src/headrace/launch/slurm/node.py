@@ -3,6 +3,9 @@
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
 for each process that keeps failing, for each that a drain should not wait for, and at the end for each whose
 last exit fails the run. It also prints the name of each of those, since the disk may take no note.
+
+Slurm gives notice of a preemption by SIGTERM to every process of a step, and not to the script. So the node
+prints that too. Its roles carry on, for the close that follows, and its trainers leave with a commit.
 """
 
 import os
@@ -29,6 +32,8 @@ from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.trainers import LaunchedTrainers
+from headrace.transport.logs import start_logging
+from headrace.transport.loop import NOTICE_VARIABLE
 
 SILENCE_S = 3.0
 TURN_S = 2.0
@@ -36,6 +41,7 @@ EDIT_S = 60.0  # for a slip in run.toml to be mended
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
 HAS_FAILED = "headrace-has-failed"  # in a node's output, before a process's name
+HAS_NOTICE = "headrace-has-notice"
 LEAVE, LEAVE_NOW = "leave", "leave-now"
 FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
@@ -153,6 +159,8 @@ def run_node(directory: Path) -> None:
 
     Returns once the run has closed and the trainers have exited, or Slurm has given it up.
     """
+    notices = _pass_notices_on()
+    start_logging("node", this_node())
     spec = msgspec.json.decode((directory / SPEC_FILE).read_bytes(), type=NodeSpec)
     run = _await_settings(spec)
     # Only a job that has nothing but feeders may end before the run's close, or go on after it.
@@ -176,6 +184,8 @@ def run_node(directory: Path) -> None:
                 raise HeadraceError(supervisor.failure)
             for child in supervisor.children.values():
                 notes.update(child)
+                if notices and keepers and child.is_trainer:  # a job that only joins has no close to make
+                    child.restart = False
             if time.monotonic() > look_at:
                 # The trainers' nodes are few, and `headrace retrain` waits for them.
                 peers = len(spec.placement.trainers) if node in spec.placement.trainers else nodes
@@ -185,7 +195,7 @@ def run_node(directory: Path) -> None:
                     return
                 if not only_feeds and spec.has_closed(run):  # a role that was restarting never hears of it
                     break
-                trainers.follow_orders()
+                trainers.tend()
                 for name, number in feeder_signals.items():
                     for feeder in supervisor.children.values() if os.path.exists(directory / name) else ():
                         supervisor.signal(feeder, number)
@@ -194,6 +204,19 @@ def run_node(directory: Path) -> None:
         reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
+
+
+def _pass_notices_on() -> list[int]:
+    """Returns a list that grows with each."""
+    notices = list[int]()
+
+    def on_notice(number: int, _: object) -> None:
+        notices.append(number)
+        with suppress(OSError):
+            os.write(1, f"{HAS_NOTICE}\n".encode())
+
+    signal.signal(signal.SIGTERM, on_notice)
+    return notices
 
 
 def _await_settings(spec: NodeSpec) -> Run:
@@ -223,6 +246,7 @@ def _children(run: Run, spec: NodeSpec, node: str, env: dict[str, str]) -> list[
     trainers = spec.trainers_per_node * team_size(spec.training)
     # Where the simulation shares the node, half is left to it.
     share = cores // (2 if node in placement.feeders else 1) // (trainers + 1)
+    env = env | {NOTICE_VARIABLE: "1"}
     make = ChildFactory(run.directory, share, env, job=os.environ.get("SLURM_JOB_ID", ""))
     children = [
         make.keeper(index, spec.earlier_close, node)

@@ -168,18 +168,26 @@ class JobShell(Shell):
 
     def heed_warning(self) -> None:
         if self._warnings:
-            self._leave("The time limit is near.")
+            is_notice = signal.SIGTERM in self._warnings
+            self._leave("Slurm is taking the job's nodes away." if is_notice else "The time limit is near.")
+
+    def note_notice(self, has_notice: bool) -> None:
+        """The notice of a preemption counts as the time limit's warning."""
+        if has_notice and signal.SIGTERM not in self._warnings:
+            self._warnings.append(signal.SIGTERM)
 
     def look_at_simulations(self, is_amiss: bool) -> list[SimulationExit]:
         """Those that have ended, once it is known why. `is_amiss`: there are signs that a node has failed."""
         probes, ended = self._probes, [each for each in self._simulations if each.code is not None]
-        if self.lifecycle.closing:  # which has no time to ask Slurm
+        new = [each for each in ended if each not in probes]
+        is_due = new or ((is_amiss or probes) and time.monotonic() > self._ask_slurm_at)
+        self.heed_warning()
+        if is_due and not self.lifecycle.closing:  # which has no time to ask Slurm
+            self._check_nodes()
+        if self.lifecycle.closing:
             while probes:
                 probes.popitem()[1].close()
             return self.conclude(ended)
-        new = [each for each in ended if each not in probes]
-        if new or ((is_amiss or probes) and time.monotonic() > self._ask_slurm_at):
-            self._check_nodes()
         for each in new:
             if not each.has_finished() and set(each.nodes) <= set(self._allocation.nodes):
                 probes[each] = NodeProbe(self._allocation, each.nodes, was_killed(each.code or 0))
@@ -227,6 +235,9 @@ class JobShell(Shell):
     def _check_nodes(self) -> None:
         before, self._ask_slurm_at = self._allocation.nodes, time.monotonic() + ASK_SLURM_EVERY_S
         living = set(self._allocation.living_nodes())
+        # The notice ends the simulation too, perhaps with 0, and that may be seen first.
+        self.note_notice(self._allocation.is_preempted)
+        self.heed_warning()
         if failed := [node for node in before if node not in living]:
             log.warning("Slurm has given up on %s", ", ".join(failed))
         end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])

@@ -184,6 +184,7 @@ class SimulationJob(JobShell):
         with suppress(HeadraceError):  # it may be in the middle of an edit
             self._run = Run.open(self._run.directory)
         self.nodes.look()
+        self.note_notice(self.nodes.has_notice)
         status = live_status(self._run)
         # Trainers that have stopped early are not waited for, as they are not in a job that has both sides.
         training = last_launch(self._run) if status and not status["trainers"] else None

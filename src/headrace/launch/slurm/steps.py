@@ -28,7 +28,17 @@ from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import EXITED, FAILED, GONE, HAS_FAILED, LEAVE, LEAVE_NOW, SPEC_FILE, NodeSpec
+from headrace.launch.slurm.node import (
+    EXITED,
+    FAILED,
+    GONE,
+    HAS_FAILED,
+    HAS_NOTICE,
+    LEAVE,
+    LEAVE_NOW,
+    SPEC_FILE,
+    NodeSpec,
+)
 from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ring.layout import START_VARIABLE
@@ -47,8 +57,9 @@ exec {users_epilog}
 
 TICK_S = 0.5
 END_S = 30.0
-# srun cannot restart one task of a step, so a shell does, if it was a signal that ended it.
-AGAIN_IF_KILLED = 'while :; do "$@"; code=$?; [ $code -gt 128 ] || exit $code; sleep 1; done'
+# srun cannot restart one task of a step, so a shell does, if it was a signal that ended it. The shell must
+# outlive the notice of a preemption.
+AGAIN_IF_KILLED = 'trap : TERM; while :; do "$@"; code=$?; [ $code -gt 128 ] || exit $code; sleep 1; done'
 
 
 class TaskEnds:
@@ -184,12 +195,19 @@ class Nodes(JobStep):
         # A trainer that keeps failing is given up, and its node may have gone before the end.
         notes = (self._notes(FAILED) if role == "trainer" else {}) | self._notes(EXITED)
         text = next((text for name, text in notes.items() if name.startswith(role)), "")
-        said = os.pread(self._said, os.fstat(self._said).st_size, 0).decode(errors="replace")
-        if not text and (found := re.search(rf"{HAS_FAILED} ({role}\S*)", said)):
+        if not text and (found := re.search(rf"{HAS_FAILED} ({role}\S*)", self._output())):
             text = f"{found[1]} failed while the run's disk took no file"
         if text:
             log.error("%s", text)
         return gist(text)
+
+    @property
+    def has_notice(self) -> bool:
+        """Whether Slurm has told the step's processes that their end is near."""
+        return HAS_NOTICE in self._output()
+
+    def _output(self) -> str:
+        return os.pread(self._said, os.fstat(self._said).st_size, 0).decode(errors="replace")
 
     def _notes(self, suffix: str) -> dict[str, str]:
         notes = {}

@@ -9,12 +9,16 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           wait is shorter: `training.wait_for_node_s`, from when it fell silent. Its last word
                           that they all need a snapshot stands until the leader names it a donor.
 
+A launcher or the user may say that an unreached node is gone for good, which ends the wait for it. That holds
+until the node is heard again, and a new leader must be told anew.
+
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
 checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
 schedule restores nothing while a later version may be held, and the shutdown's patience does not run while
 every trainer is absent.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from headrace.core.messages import Status
@@ -45,6 +49,7 @@ class Absences:
         self._needed_at = self._surveyed_at = now
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+        self._gone: set[str] = set()  # those that would be, but are said to be gone for good
         self._stuck: set[str] = set()  # those among them whose last word stands
         self._has_returned: dict[str, bool] = {}  # of those among them whose stagers have been expelled
         self._woken: dict[str, int] = {}  # those of `Membership.woken` that have had their time
@@ -59,7 +64,9 @@ class Absences:
         self.is_patient = left_s > 0 and not past_deadline
         all_absent = any(s.node.absent for s in statuses) and not any(s.node.active for s in statuses)
         self.has_given_up = left_s <= 0 and all_absent
-        nodes = self._nodes = self._unreached(statuses)
+        nodes = self._unreached(statuses)
+        self._gone &= nodes.keys()
+        nodes = self._nodes = {node: held for node, held in nodes.items() if node not in self._gone}
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
             self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
         self._surveyed_at = now
@@ -77,6 +84,15 @@ class Absences:
         for node, version in () if past_deadline else nodes.items():
             if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True, node in self._stuck))
+
+    @property
+    def unreached_names(self) -> list[str]:
+        """Of the nodes whose wait has not run out."""
+        return sorted({_name_of(node) for node in self.unreached(self._surveyed_at)})
+
+    def give_up(self, names: Collection[str]) -> None:
+        """Only on nodes that are unreached now."""
+        self._gone |= {node for node in self._nodes if _name_of(node) in names}
 
     def _spare_returning(self, now: float) -> None:
         """Even if its wait has run out, a node gets time as its old stager wakes and as its new one joins."""
@@ -153,11 +169,18 @@ class Absences:
         return seen.stuck_at is not None and not absent
 
 
+def _name_of(node: str) -> str:
+    """See `Member.node`."""
+    return node.rpartition(" at ")[0]
+
+
 def describe(awaited: list[Awaited]) -> str:
     """For `status`: what is waited for, and what the user can do."""
     longest = max(awaited, key=lambda each: each.left_s)
     setting = "wait_for_node_s" if longest.is_node else "wait_for_trainer_s"
-    remedy = "start a stager there" if longest.is_node else "end a trainer that will not come back"
+    remedy = "end a trainer that will not come back"
+    if longest.is_node:
+        remedy = "start a stager there, or name nodes that are gone with `headrace go-on --without-nodes`"
     return (
         f"{few([each.who for each in awaited])}, which may hold version "
         f"{max(each.version for each in awaited)} and is not answering: wait for up to "

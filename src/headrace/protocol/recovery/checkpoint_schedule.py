@@ -24,6 +24,7 @@ from headrace.protocol.recovery.schedule_events import (
     ConsiderCommit,
     ConsiderRestore,
     DigestLookedUp,
+    NodesGone,
     Outlook,
     ScheduleEffect,
     ScheduleEvent,
@@ -65,6 +66,8 @@ class CheckpointSchedule:
                 return self.restores.on_read(found, now)
             case DigestLookedUp(version, state):
                 self.restores.note_digest(version, state)
+            case NodesGone(names):
+                self.absences.give_up(frozenset(names))
             case Restored():
                 self.restores.note_restored(now)
             case _:

@@ -61,9 +61,15 @@ class DigestLookedUp:
     state: int
 
 
+@dataclass(slots=True)
+class NodesGone:
+    names: tuple[str, ...]  # see Ask
+
+
 ScheduleEvent = (
     ConsiderCommit | ConsiderRestore | CheckpointEvent | CheckpointRead | DigestLookedUp | Restored
-)
+    | NodesGone
+)  # fmt: skip
 
 
 # Effects.

@@ -23,6 +23,10 @@ CHANGED_ON_LOADING = (
     "A snapshot changed on being loaded: keep all of the model's, optimizer's and "
     "scheduler's state in their state_dict."
 )
+NOT_FINITE = (
+    "The weights of version {} are not finite, so it is not saved, and training goes back to the last "
+    "checkpoint: lower the learning rate, and see `headrace status`."
+)
 
 
 class Moves:
@@ -167,6 +171,14 @@ class Moves:
             else f"An update of version {version} was interrupted, so it will be made again or reloaded."
         )
         return [ev.WarnUser(text), *effects]
+
+    def give_up_version(self) -> Effects:
+        """Its weights have overflowed. So have all replicas', and once none is left, the run is restored."""
+        effects = [*self._gradients.withdraw("refused"), *self._gradients.spoil(), *self.repeats.drop()]
+        text = NOT_FINITE.format(self._held.version)
+        # No digest is 0, so its stager cannot tell it to keep what it has.
+        self._held.state, self._held.integrity = 0, Integrity.BLANK
+        return [ev.WarnUser(text), *effects, Reached(-1, 0, answers=False, has_overflowed=True)]
 
     def _on_mismatch(self) -> Effects:
         """The replica is not what an Update or a Keep takes it for."""

@@ -156,6 +156,19 @@ class ReplicaChecked:
 
 
 @dataclass(slots=True)
+class CheckWeights:
+    """Before a snapshot: find out whether training has made them overflow."""
+
+    request: Save
+
+
+@dataclass(slots=True)
+class WeightsChecked:
+    request: Save
+    have_overflowed: bool
+
+
+@dataclass(slots=True)
 class ReadDigest:
     """Take a digest of the whole state, to learn what the replica holds."""
 
@@ -349,14 +362,14 @@ ReplicaEvent = (
         | BatchReturned
     )
     | (UserCodeRan | Leaving | GradientWritten | EvaluationRan | ReplicaChecked | DigestRead | UpdateApplied)
-    | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack)
+    | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack | WeightsChecked)
 )
 ReplicaEffect = (
     Message
     | (WriteGradient | RunEvaluation | CheckReplica | ReadDigest | ApplyUpdate | StartSave | AwaitSave)
     | (CallOnVersion | CopyBatch | FreeBatch | Proceed | OpenSink | UseSlot | CloseSink | DiscardGradient)
     | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
-    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack)
+    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack | CheckWeights)
 )
 
 Effects = list[ReplicaEffect]

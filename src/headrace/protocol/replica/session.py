@@ -407,7 +407,7 @@ class TrainerSession:
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         if reached.version < self.replica.version and (reached.version < 0 or not reached.answers):
-            effects.append(self._record("diverged"))
+            effects.append(self._record("overflowed" if reached.has_overflowed else "diverged"))
         self.replica.on_reached(reached, run, now)
         return [*effects, *self._reconcile(run, now), ev.SendUpdates()]
 

@@ -104,6 +104,7 @@ class ReplicaDriver(Generic[BatchT]):
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
+        self.has_overflowed: Callable[[], bool] = lambda: False  # see state/overflow.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self.means = MeanKeeper()
@@ -310,6 +311,8 @@ class ReplicaDriver(Generic[BatchT]):
                 replica.discard()
             case ev.CheckReplica(event):
                 return ev.ReplicaChecked(event, replica.check_digest())
+            case ev.CheckWeights(request):
+                return ev.WeightsChecked(request, self.has_overflowed())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
                 replica.apply(mean, decision.loss, update.token, decision)

@@ -37,6 +37,7 @@ LONGEST_LOOK_S = 1.0  # beyond this the trainer was saving, or paused, and not w
 FIRST_COMPLAINT_S, COMPLAIN_EVERY_S = 10.0, 60.0
 UNDONE = "the run was restored without it, and its log says why."
 CHANGED = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
+OVERFLOWED = "its weights are not finite, so lower the learning rate."
 MISSED_THE_END = (
     "The run closed without this trainer, whose model may be behind: "
     "take the final one from `headrace export`."

@@ -23,6 +23,7 @@ from headrace.trainer.loop import ending, left_open
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
+from headrace.trainer.loop.pulse import leave_at_notice
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +45,7 @@ class Closer:
         """A trainer answers only within its own calls, so it is closed if its thread waits elsewhere."""
         self._link.on_silence = left_open.LeftOpen(self._entry).close_if_awaited
         close_before_stop(self._parts.run, self.close)
+        leave_at_notice()
 
     @contextmanager
     def loop_call(self, name: str = "another") -> Iterator[None]:
@@ -109,6 +111,7 @@ class Closer:
             parts.scaling.release()
         self._access.has_left = True
         self._link.seat.release()
+        self._link.pulse.end()
         left_open.trainers.discard(self._entry)
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
@@ -194,6 +197,8 @@ class Closer:
             )
         if why and self._is_next_a_move():
             why = "another thread is using the model: have it step or skip its batch, or stop."
+        if machine.has_overflowed and not machine.has_version:
+            why = ending.OVERFLOWED
         ending.check_saved(parts.run, machine.departure, why, machine.has_version)
         if refusal:
             raise refusal

@@ -35,6 +35,7 @@ from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
+from headrace.trainer.loop.pulse import Pulse
 from headrace.trainer.team.alone import Line
 from headrace.transport.memory import ArenaView, give_back, private_view
 from headrace.transport.presence import Seat
@@ -56,6 +57,7 @@ class StagerLink:
         self._driver.means.copies = parts.team.is_captain
         self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
+        self.pulse = Pulse(parts.run.config.training)
         self.deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self.on_silence: Callable[[], None] = lambda: None  # called after a wait that brought nothing
 
@@ -175,6 +177,7 @@ class StagerLink:
         return True
 
     def pause_before_dialling(self) -> None:
+        self.pulse.beat()
         with self._access.giving_way():
             time.sleep(RECONNECT_S)
 
@@ -203,12 +206,14 @@ class StagerLink:
                 futures.wait(parts.outstanding.prefetched.values())
             case Dismiss():
                 self.seat.release()
+                self.pulse.end()
             case Save():
                 self._send(Present(is_saving=True))
         self._driver.on_message(message, payload)
         parts.own_weights.note(message, parts.version)
 
     def _read(self, timeout_s: float) -> tuple[Message, Bytes] | None:
+        self.pulse.beat()
         if (connection := self._connection or self._connect()) is None:
             return None if self._access.is_closed else (self._own_dismissal(), NOTHING)
         try:

@@ -46,6 +46,7 @@ from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
+from headrace.trainer.state.overflow import OverflowCheck
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
@@ -98,6 +99,7 @@ class TorchReplica:
         self.exposes_mean = not (self.device.pins or self._stepping.hides_mean)
         self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
         self._copy: AgreedCopy | None = None
+        self._overflow = OverflowCheck(trained, optimizer, bool(hooks))
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
@@ -135,6 +137,9 @@ class TorchReplica:
         if self._moments:
             self._moments.forget()
         return self.digest()
+
+    def has_overflowed(self) -> bool:
+        return self._overflow.has_overflowed()
 
     def goes_by(self, digest: int) -> bool:
         """Whether a trainer of another kind has that digest for this state. If so, this one now has too."""
@@ -334,6 +339,7 @@ class TorchReplica:
         self.state.settle()
         self.discard()
         self._settings.start()
+        self._overflow.accept()
 
     def save(self) -> Bytes | bytes:
         self.state.form.check_entries()
@@ -359,6 +365,7 @@ class TorchReplica:
                 self._settings.try_adopting()
             finally:
                 self.state.load(data, self._read, self._before_change)
+        self._overflow.accept()
         _return_freed_memory()
 
     def load_tree(self, tree: dict[str, Any]) -> None:

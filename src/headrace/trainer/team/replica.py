@@ -91,6 +91,9 @@ class TeamReplica(TorchReplica):
         self._make_copies_alike()
         super().start()
 
+    def has_overflowed(self) -> bool:
+        return any(self._lockstep.exchange("an overflow", super().has_overflowed()))
+
     def is_mid_gradient(self) -> bool:
         return any(self._lockstep.exchange("a pass", super().is_mid_gradient()))
 

@@ -1,0 +1,35 @@
+"""Weights that have overflowed are never saved: the run goes back to its last checkpoint (C1)."""
+
+import pytest
+
+from headrace.core.messages import Snapshot
+from tests.protocol.script import Run, story
+
+
+def overflow(run: Run, *trainers: str) -> int:
+    """From the next version until a restore. Returns the last that is finite."""
+    finite = run.version
+    for driver in (run.loop(trainer).driver for trainer in trainers):
+        driver.has_overflowed = lambda driver=driver: driver.version > finite and not run.restores
+    run.train(2)
+    return finite
+
+
+@pytest.mark.parametrize("homes", [(0,), (0, 0, 1, 2)])
+def test_the_run_goes_back_to_its_last_finite_checkpoint_and_trains_on(homes):
+    with story(homes=homes, checkpoint_every_s=2.0) as run:
+        run.until("a commit", lambda: run.committed > 0)
+        finite = overflow(run, *(f"trainer-{n}" for n in range(len(homes))))
+        run.until("the run goes back", lambda: run.restores, 10)
+        assert 0 < run.restores[0] == run.committed <= finite
+        assert all(each.message.version <= finite for each in run.seen(Snapshot))
+        run.until("it commits again", lambda: run.committed > finite)
+        assert run.errors == []
+
+
+def test_a_run_that_is_stopped_closes_at_its_last_finite_checkpoint():
+    with story(homes=(0, 1)) as run:
+        overflow(run, "trainer-0", "trainer-1")
+        run.stop(drain=False)
+        run.close_and_audit()
+        assert (run.restores, run.committed) == ([0], 0)

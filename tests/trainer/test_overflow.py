@@ -1,0 +1,51 @@
+"""Which weights count as having overflowed."""
+
+import math
+
+import pytest
+import torch
+
+from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHooks
+
+
+class OwnSGD(torch.optim.SGD):
+    pass
+
+
+def replica_of(dtype=torch.float32, optimizer=torch.optim.SGD, **options):
+    model = torch.nn.Linear(4, 4, dtype=dtype)
+    model.register_buffer("mask", torch.full([2], -math.inf))
+    model.bias.data[0] = -math.inf
+    replica = TorchReplica(model, optimizer(model.parameters(), 0.1), **options)
+    replica.start()
+    return model, replica
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16, torch.bfloat16, torch.complex64])
+@pytest.mark.parametrize("value", [math.inf, -math.inf, math.nan])
+def test_only_values_that_the_script_did_not_build_count(dtype, value):
+    model, replica = replica_of(dtype)
+    model.weight.data.fill_(60_000)  # whose sum is not finite in float16
+    model.mask.fill_(math.nan)
+    assert not replica.has_overflowed()
+    model.bias.data[1] = value
+    assert replica.has_overflowed()
+
+
+def test_a_mask_that_has_become_nan_counts_and_one_that_was_loaded_does_not():
+    model, replica = replica_of()
+    model.weight.data[0, 0] = -math.inf
+    replica.load(replica.save())
+    assert not replica.has_overflowed()
+    model.weight.data[0, 0] = math.nan
+    assert replica.has_overflowed()
+
+
+@pytest.mark.parametrize("options", [{"optimizer": OwnSGD}, {"hooks": StepHooks(after=lambda _: None)}])
+def test_a_script_that_takes_part_in_the_step_may_prune(options):
+    model, replica = replica_of(**options)
+    model.weight.data[0, 0] = -math.inf
+    assert not replica.has_overflowed()
+    model.weight.data[0, 1] = math.inf
+    assert replica.has_overflowed()
