@@ -225,7 +225,8 @@ def odds(chosen: list[str]) -> dict[deck.Fault, float]:
     """Of the faults and decks with these names, or else of all."""
     whole = {fault: n for each in deck.DECKS.values() for fault, n in each.items()} | {close_and_resume: 1}
     whole[detach_and_attach] = 15
-    named = {fault.__name__: {fault: 1.0} for fault in whole} | deck.DECKS
+    asked_for = [fault for each in deck.ON_REQUEST.values() for fault in each]
+    named = {fault.__name__: {fault: 1.0} for fault in (*whole, *asked_for)} | deck.DECKS | deck.ON_REQUEST
     named["runs"] = named["runs"] | {detach_and_attach: whole[detach_and_attach]}
     if unknown := set(chosen) - set(named):
         raise ValueError(f"No fault is called {', '.join(unknown)}. There are: {', '.join(sorted(named))}.")

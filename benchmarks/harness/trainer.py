@@ -59,13 +59,13 @@ def batch_limits(workload: Workload) -> dict[str, int]:
     return {"size": workload.training.batch}
 
 
-def train(desk: Desk, name: str, held_back: bool = False) -> None:
+def train(desk: Desk, name: str, held_back: bool = False, learner_type: type[Learner] = Learner) -> None:
     """A trainer that is `held_back` joins the run only when the window opens."""
     workload, notebook = desk.workload(), desk.notebook(name)
     training, verifier, contents = workload.training, Verifier(workload), Contents(workload)
     index = int(name.removeprefix("trainer-"))
     torch.set_num_threads(1)
-    learner = Learner(training.parameters, workload.seed, name)
+    learner = learner_type(training.parameters, workload.seed, name)
     trainer = Trainer(
         learner.model,
         learner.optimizer,

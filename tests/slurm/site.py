@@ -45,7 +45,15 @@ SchedulerParameters=sched_interval=1,bf_interval=1,batch_sched_delay=0
 KillWait=5
 NodeName=node[1-{nodes}] CPUs=4 {gres}
 GresTypes=gpu
-PartitionName=all Nodes=ALL Default=YES
+{partitions}
+"""
+PARTITIONS = "PartitionName=all Nodes=ALL Default=YES"
+# A job in `urgent` takes nodes from one in `all`, which first has so many seconds of notice.
+PREEMPTING = """
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=all Nodes=ALL Default=YES PriorityTier=1 GraceTime={notice_s}
+PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
 """
 
 
@@ -69,7 +77,7 @@ class Site:
             | {"PATH": PATH, "SLURM_CONF": str(directory / "slurm.conf"), "TMPDIR": "/dev/shm"}
         )
 
-    def start(self, nodes, gpus=0):
+    def start(self, nodes, gpus=0, notice_s=0):
         """A node's GPUs are device files that nothing opens."""
         directory, names = self.directory, ["login", *(f"node{i}" for i in range(1, nodes + 1))]
         for made in ("state", "run/munge"):
@@ -78,8 +86,9 @@ class Site:
         hosts = [f"{ip} {name} {name}.fast\n" for name, ip in {"localhost": "127.0.0.1", **addresses}.items()]
         (directory / "hosts").write_text("".join(hosts))
         gres = f"Gres=gpu:{gpus}" if gpus else ""
+        partitions = PREEMPTING.format(notice_s=notice_s) if notice_s else PARTITIONS
         (directory / "slurm.conf").write_text(
-            CONFIGURATION.format(directory=directory, nodes=nodes, gres=gres)
+            CONFIGURATION.format(directory=directory, nodes=nodes, gres=gres, partitions=partitions)
         )
         for number in range(gpus):
             os.mknod(directory / f"gpu{number}", stat.S_IFCHR | 0o600, os.makedev(240, number))
@@ -102,7 +111,9 @@ class Site:
         self.run("slurmctld")
         for name in names[1:]:
             self.run("slurmd", on=name)
-        until(lambda: self.run("sinfo", "-hN", "-o%t").split() == ["idle"] * nodes, "for Slurm's nodes")
+        until(
+            lambda: self.run("sinfo", "-hN", "-pall", "-o%t").split() == ["idle"] * nodes, "for Slurm's nodes"
+        )
 
     def run(self, *argv, on="login"):
         enter = ["nsenter", f"--target={self._pids[on]}", "--net", "--uts", "--mount", "--pid"]

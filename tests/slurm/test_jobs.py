@@ -22,10 +22,10 @@ needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="need
 class User(Rig):
     """Works on the login node."""
 
-    def __init__(self, site, directory, nodes, gpus=0):
+    def __init__(self, site, directory, nodes, gpus=0, notice_s=0):
         super().__init__(directory)
         self.site = site
-        site.start(nodes, gpus)
+        site.start(nodes, gpus, notice_s)
         site.run(*HEADRACE, "init", self.directory)
 
     def stage_little(self):
@@ -91,6 +91,10 @@ class User(Rig):
 
     def warn(self, number):
         self.site.run("scancel", "--batch", "--signal=USR1", number)
+
+    def preempt(self, nodes):
+        """The job that takes them ends at once."""
+        self.site.run("sbatch", "--partition=urgent", f"--nodes={nodes}", "--exclusive", "--wrap=true")
 
     def await_phase(self, phase):
         until(lambda: self.status()["phase"] == phase, f"for the run to be {phase}")

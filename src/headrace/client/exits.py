@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
 from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
+from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.run import Run, are_locks_seen, is_held
@@ -135,7 +136,7 @@ def handed_on(run: Run) -> Lasting:
 
 def last_launch(run: Run) -> Exits | None:
     with contextlib.suppress(OSError, msgspec.MsgspecError):
-        return msgspec.json.decode((run.directory / EXITS_FILE).read_bytes(), type=Exits)
+        return msgspec.json.decode(read_whole(run.directory / EXITS_FILE), type=Exits)
     return None
 
 

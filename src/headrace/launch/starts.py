@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import handed_on, try_to_write
 from headrace.client.outcome import SimulationApart
+from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.attachments import first_of
 from headrace.core.settings.run import Run, locked
@@ -46,7 +47,7 @@ def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextM
 def read_starts(run: Run) -> Starts:
     path = run.directory / STARTS_FILE
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Starts)
+        return msgspec.json.decode(read_whole(path), type=Starts)
     except FileNotFoundError:
         return msgspec.convert(former_launch_marks(run.directory), Starts)
     except (OSError, msgspec.MsgspecError):

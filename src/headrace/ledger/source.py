@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import start_without_signals
@@ -82,7 +83,7 @@ def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
     pointers, problem = {}, None
     for index, path in enumerate(paths):
         try:
-            pointer = CommitPointer.from_json(path.read_bytes())
+            pointer = CommitPointer.from_json(read_whole(path))
             if not pointer.is_of(run.config.run.id):
                 raise ValueError("it belongs to another run")
         except FileNotFoundError:
@@ -139,7 +140,7 @@ def _heads_on_disk(run: Run) -> list[CommitPointer]:
 
     def look(path: Path) -> None:
         with suppress(OSError, ValueError):
-            if (pointer := CommitPointer.from_json(path.read_bytes())).is_of(run.config.run.id):
+            if (pointer := CommitPointer.from_json(read_whole(path))).is_of(run.config.run.id):
                 heads.append(pointer)
         _being_read.discard(path)
 
@@ -457,7 +458,7 @@ class Source:
     def _on_disk(self, file: FileRef) -> tuple[Path, bytes] | None:
         for path in self._paths(file):
             with suppress(OSError):
-                if checksum(data := path.read_bytes()) == file.digest:
+                if checksum(data := read_whole(path, file.nbytes)) == file.digest:
                     return path, data
         return None
 

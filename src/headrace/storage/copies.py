@@ -11,6 +11,7 @@ import os
 import struct
 from pathlib import Path
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer
 from headrace.storage.disk import POINTER_FILE, replace_durably
@@ -84,7 +85,7 @@ def _made_at(path: Path) -> float:
 
 def _has(directory: Path, pointer: CommitPointer) -> bool:
     with contextlib.suppress(ValueError):
-        return CommitPointer.from_json((directory / POINTER_FILE).read_bytes()).serial >= pointer.serial
+        return CommitPointer.from_json(read_whole(directory / POINTER_FILE)).serial >= pointer.serial
     return True  # a damaged one is not counted anyway
 
 

@@ -30,6 +30,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.columns import Bytes, checksum
 from headrace.core.messages import DiskSpace
 from headrace.core.stored.checksums import seal_json, unseal_json
@@ -260,7 +261,7 @@ class FileDisk:
 
     def marked(self) -> Mark:
         try:
-            content = unseal_json((self._directory / MARK_FILE).read_bytes())
+            content = unseal_json(read_whole(self._directory / MARK_FILE))
             return msgspec.json.decode(content, type=dict[str, Mark])["mark"]
         except (OSError, ValueError, KeyError, msgspec.MsgspecError):
             return Mark()
@@ -416,7 +417,7 @@ def _prune(directory: Path, below: int, keep: Collection[FileRef], damaged: Dama
 
 def read_pointer(directory: Path) -> CommitPointer | None:
     try:
-        return CommitPointer.from_json((directory / POINTER_FILE).read_bytes())
+        return CommitPointer.from_json(read_whole(directory / POINTER_FILE))
     except (OSError, ValueError):
         return None
 
@@ -441,7 +442,7 @@ def _remake_directory(directory: Path) -> None:
 
 def _load(path: Path, file: FileRef) -> Bytes | None:
     try:
-        data = np.fromfile(path, np.uint8)
+        data = np.fromfile(path, np.uint8, min(path.stat().st_size, file.nbytes + 1))  # it may have grown
     except OSError:
         return None
     return data if _matches(file, data) else None

@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import SETTLED_FILE, Run, SettledNote, settled_by
@@ -215,7 +216,7 @@ def _check_archive(directory: Path) -> None:
     if (pointer := read_pointer(directory)) and pointer.archive:
         file = pointer.archive.manifest
         try:
-            if checksum(data := (directory / file.kind / file.name).read_bytes()) == file.digest:
+            if checksum(data := read_whole(directory / file.kind / file.name, file.nbytes)) == file.digest:
                 migrations.decode(data, Manifest)
         except OSError:
             pass
@@ -251,7 +252,7 @@ def _identity_in(run: Run, index: int) -> Identity | None:
 
 def _read(path: Path, kind: type[T]) -> T | None:
     with contextlib.suppress(OSError, ValueError, msgspec.MsgspecError):
-        return msgspec.json.decode(unseal_json(path.read_bytes()), type=kind)
+        return msgspec.json.decode(unseal_json(read_whole(path)), type=kind)
     return None
 
 

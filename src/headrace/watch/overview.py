@@ -29,6 +29,7 @@ from headrace.protocol.log.log_state import FinalAttendance
 from headrace.transport.keepers import Replies, ask
 from headrace.watch import diverging, panels
 from headrace.watch.diagnosis import judge, out_of_touch, succeeded, unreadable
+from headrace.watch.sharing import shared
 from headrace.watch.side_by_side import SideBySide
 from headrace.watch.situation import Situation
 
@@ -205,6 +206,7 @@ def compose(
         "copies_in_words": describe_copies({"committed": -1} | status),
         "succeeded": succeeded(situation),
         "diverging": situation.diverging,
+        "shared": shared(grid),
         "overflowed": situation.overflowed,
         "blocks": panels.blocks(metrics_history.blocks),
         "curves": panels.curves(metrics_history),

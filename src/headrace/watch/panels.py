@@ -108,6 +108,8 @@ def grid(current: CurrentState, finished: bool) -> list[list[Cell]]:
     def add(trainer: TrainerMetrics, node: str, group: int, state: str, why: str) -> None:
         cell: Cell = {"name": trainer.name, "node": node, "state": state, "why": why}
         cell["version"] = trainer.version
+        cell["devices"] = [devices for devices, _ in trainer.workplaces]
+        cell["cores"] = [cores for _, cores in trainer.workplaces]
         percents = zip(ACTIVITIES, trainer.time_percent if state != "gone" else b"", strict=False)
         cell["time_shares"] = {activity: percent / 100 for activity, percent in percents}
         cells[trainer.id] = group, cell | {"compute_ms": round(trainer.compute_s * 1e3, 1)}

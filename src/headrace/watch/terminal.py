@@ -220,12 +220,25 @@ def _trainers(seen: Overview, room: int) -> Iterator[Text]:
         yield Text.assemble(MARKS[cell["state"]], f" {cell['name']} on {cell['node']}: {cell['why']}")
     if len(amiss) > MOST_NAMED:
         yield Text(f"and {len(amiss) - MOST_NAMED:,} more; --json lists all", "dim")
+    yield from _workplaces(seen)
     shares = seen["time_shares"]
     if any(shares.values()):
         words = "time: {computing:.0%} computing, {exchanging:.0%} in rounds, {starved:.0%} without samples"
         words += ", {between:.0%} between batches" if shares["between"] >= 0.005 else ""
         words += ", {replaying:.0%} on replays alone" if shares["replaying"] else ""
         yield Text(words.format(**shares), "dim")
+
+
+def _workplaces(seen: Overview) -> Iterator[Text]:
+    cells = [cell for group in seen["grid"] for cell in group if cell["devices"] and cell["state"] != "gone"]
+    places = [
+        f"{cell['name']}: {' '.join(cell['devices'])}, cores {' '.join(dict.fromkeys(cell['cores']))}"
+        for cell in cells
+    ]
+    for lines, style in (places, "dim"), (seen["shared"], "yellow"):
+        if lines:
+            more = [f"{len(lines) - MOST_NAMED:,} more in --json"] * (len(lines) > MOST_NAMED)
+            yield Text("; ".join(lines[:MOST_NAMED] + more), style)
 
 
 def _map(cover: dict[str, Any], room: int) -> Iterator[Text]:

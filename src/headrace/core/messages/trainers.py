@@ -9,6 +9,7 @@ from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
 from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.samples import Span
 from headrace.core.stored.records import Decision, FileRef, FirstWeights
 from headrace.core.transfer.chunks import Share
@@ -42,6 +43,7 @@ class Attach(Message):
     hears_means: bool = False  # it wants to hear of the mean as that arrives
     sees_keepers: bool = True  # their directories, so it can read the last checkpoint when they have gone
     testimony: Testimony = Testimony()
+    workplaces: Workplaces = ()
 
 
 class WantBatch(Message):

@@ -48,6 +48,12 @@ ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 MOST_FAILED_CARDS = 4
 
 
+LONGEST_PLACE, MOST_PLACES = 96, 64
+Place = Annotated[str, Meta(max_length=LONGEST_PLACE)]
+Workplace = tuple[Place, Place]  # a process's devices and its cores: see trainer/workplace.py
+Workplaces = Annotated[tuple[Workplace, ...], Meta(max_length=MOST_PLACES)]  # a team has several
+
+
 class TrainerMetrics(Struct, array_like=True, gc=False):
     id: int
     name: Name
@@ -58,6 +64,7 @@ class TrainerMetrics(Struct, array_like=True, gc=False):
     batch_share: Amount  # below 1 if its batches were cut so that it keeps up
     # A byte for each of ACTIVITIES: the percentage of its time lately. For the rest it was late or behind.
     time_percent: Annotated[bytes, Meta(max_length=len(ACTIVITIES))] = b""
+    workplaces: Workplaces = ()
 
 
 class StagerMetrics(Struct, array_like=True):

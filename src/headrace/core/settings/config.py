@@ -3,7 +3,7 @@
 import ipaddress
 import re
 import tomllib
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args, get_type_hints
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -212,9 +212,20 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
         raise HeadraceError(f"Correct {source}: it is not UTF-8 text, so save it as that.") from None
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         problem = str(error).replace("`$.", "`")
+        problem += _choices_for(problem)
         raise HeadraceError(
             f"Correct {source} (docs/configuration.md lists the settings): {problem}."
         ) from None
+
+
+def _choices_for(problem: str) -> str:
+    """The words that a setting takes, if msgspec has found another there."""
+    if not (found := re.fullmatch(r"Invalid enum value .* - at `(\w+)\.(\w+)`", problem, re.DOTALL)):
+        return ""
+    kind = get_type_hints(get_type_hints(Config)[found[1]])[found[2]]
+    words = [word for part in (kind, *get_args(kind)) for word in get_args(part) if isinstance(word, str)]
+    choices = [f'"{word}"' for word in words] + ["a number"] * (float in get_args(kind))
+    return f", which takes {' or '.join(choices)}"
 
 
 def check_keeper_hosts(config: Config) -> None:

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.settings.config import Config, parse_config
@@ -60,7 +61,7 @@ class Run:
             )
         check_path(path := Path(directory).absolute())
         try:
-            text = (path / "run.toml").read_bytes()
+            text = read_whole(path / "run.toml")
         except OSError as error:
             raise_if_a_handlers(error)
             raise HeadraceError(
@@ -184,7 +185,7 @@ def _read_secret(path: Path, variable: bool = True) -> bytes:
         try:
             if path.stat().st_mode & 0o077:
                 raise HeadraceError(f"Other users can read the run's secret: run `chmod 600 {path}`.")
-            secret = path.read_bytes()
+            secret = read_whole(path)
         except OSError as error:
             raise_if_a_handlers(error)
             raise HeadraceError(

@@ -24,6 +24,7 @@ import xxhash
 from msgspec import Raw, Struct, inspect, msgpack
 from numpy.typing import NDArray
 
+from headrace.core.bounded_files import read_whole
 from headrace.core.settings.config import Config, HeldOutDraw
 from headrace.core.stored.checksums import seal_json, unseal_json
 
@@ -217,7 +218,7 @@ def read_settings(path: Path) -> dict[str, Any]:
 
     The first had no checksum. Where damage has hit that key's name, it stays as a field that is refused.
     """
-    fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
+    fields = msgspec.json.decode(content := read_whole(path), type=dict[str, Any])
     if "checksum" in fields:
         fields = json.loads(unseal_json(content))
         if "settings" in fields:  # up to format 6, they were all that it held
@@ -226,7 +227,7 @@ def read_settings(path: Path) -> dict[str, Any]:
         fields["held_out_by"] = "lattice"  # only single steps went by their digits
     if fields.setdefault("held_out_by", "rank") == "member":  # formats 3 and 4 had one name for two draws
         identity = path.with_name("identity.json")
-        is_third = identity.exists() and identity.read_bytes().startswith(b'{"format":3,')
+        is_third = identity.exists() and read_whole(identity).startswith(b'{"format":3,')
         fields["held_out_by"] = "lattice" if is_third else "dealt"
     return fields
 

@@ -322,6 +322,7 @@ class ReplicaMachine:
             furthest=self._held.furthest,
             sees_keepers=event.sees_keepers,
             pins=event.pins,
+            workplaces=event.workplaces,
             state_bytes=event.state_bytes,
             orphaned_base=phase.base if isinstance(phase, AwaitingVerdict) else -1,
             has_copy=self._moves.repeats.can_repeat(self.version),

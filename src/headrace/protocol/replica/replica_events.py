@@ -22,6 +22,7 @@ from headrace.core.messages import (
     Update,
 )
 from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.stored.records import FirstWeights
 
 # Events from the link and from the training loop.
@@ -37,6 +38,7 @@ class Attached:
     weights: FirstWeights = field(default_factory=FirstWeights)
     joins: bool = False
     sees_keepers: bool = True
+    workplaces: Workplaces = ()
 
 
 @dataclass(slots=True)

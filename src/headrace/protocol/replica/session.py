@@ -83,6 +83,7 @@ class TrainerSession:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.hears_means = attach.state_bytes, attach.hears_means
         self.heard_at, self.sees_keepers = now, attach.sees_keepers
+        self.workplaces = attach.workplaces
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one

@@ -62,9 +62,10 @@ from headrace.storage.identity import signs_of_founding
 log = logging.getLogger(__name__)
 
 # Finding the program. Releases before 3.4.22, and 3.5.0 to 3.5.5, can leave members silently different
-# after a crash.
+# after a crash. From 3.4.28 on, that line's gateway names a Unix socket in a form that its gRPC refuses.
 
-WANTED = "etcd 3.4.22 or later on the 3.4 line, or 3.5.6 or later"
+WANTED = "etcd 3.4.22 to 3.4.27, or 3.5.6 or later"
+NO_SOCKET = (3, 4, 28), (3, 5, 0)  # from, and until
 BY_HAND = f"put {WANTED} on PATH (see https://etcd.io/docs/latest/install/)"
 
 
@@ -79,7 +80,7 @@ def version_of(binary: Path) -> tuple[int, ...] | None:
 
 
 def is_safe(version: tuple[int, ...]) -> bool:
-    return (3, 4, 22) <= version < (3, 5, 0) or version >= (3, 5, 6)
+    return (3, 4, 22) <= version < NO_SOCKET[0] or version >= (3, 5, 6)
 
 
 def find_etcd() -> Path:
@@ -90,7 +91,9 @@ def find_etcd() -> Path:
         if version := version_of(binary):
             if is_safe(version):
                 return binary
-            problem = f"{binary} is version {'.'.join(map(str, version))}, which can corrupt data"
+            lacks_socket = NO_SOCKET[0] <= version < NO_SOCKET[1]
+            flaw = "cannot serve on a Unix socket" if lacks_socket else "can corrupt data"
+            problem = f"{binary} is version {'.'.join(map(str, version))}, which {flaw}"
     raise HeadraceError(f"{problem}: run `python -m headrace.keeper.etcd.binary`, or {BY_HAND}.")
 
 

@@ -29,6 +29,7 @@ from headrace.core.messages import (
     Written,
 )
 from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -100,6 +101,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._private: Callable[[int, int], Bytes] | None = None
         self.hands_off = False  # another thread may be computing on the model, so it is only read
         self.weights, self.joins, self.sees_keepers = FirstWeights(), False, True  # see Attach
+        self.workplaces: Workplaces = ()
         self.final_file: Bytes | None = None  # see Dismiss
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
@@ -176,6 +178,7 @@ class ReplicaDriver(Generic[BatchT]):
                 self.weights,
                 self.joins,
                 self.sees_keepers,
+                self.workplaces,
             )
         )
         self.means.hand_over(send)

@@ -165,7 +165,7 @@ class Trainer:
         self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer, driver.goes_by = own_weights.prepare_offer, replica.goes_by
-        driver.has_overflowed = replica.has_overflowed
+        driver.has_overflowed, driver.workplaces = replica.has_overflowed, replica.workplaces()
         self._parts = parts = Parts(
             self._run,
             node,

@@ -25,6 +25,7 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.trainers import WeightsKind
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.monitoring.trace import Recorder
 from headrace.core.native import int8
 from headrace.core.stored.records import Decision
@@ -50,6 +51,7 @@ from headrace.trainer.state.overflow import OverflowCheck
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
+from headrace.trainer.workplace import workplace
 
 log = logging.getLogger(__name__)
 
@@ -137,6 +139,9 @@ class TorchReplica:
         if self._moments:
             self._moments.forget()
         return self.digest()
+
+    def workplaces(self) -> Workplaces:
+        return (workplace(self._parameters),)
 
     def has_overflowed(self) -> bool:
         return self._overflow.has_overflowed()

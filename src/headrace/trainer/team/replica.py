@@ -16,6 +16,7 @@ from torch.distributed.device_mesh import DeviceMesh
 
 from headrace.core.columns import Bytes
 from headrace.core.layout import LONGEST_DESCRIPTION
+from headrace.core.monitoring.metrics import MOST_PLACES, Workplaces
 from headrace.core.transfer.chunks import Share
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
@@ -90,6 +91,9 @@ class TeamReplica(TorchReplica):
         self.sharding.reshard()
         self._make_copies_alike()
         super().start()
+
+    def workplaces(self) -> Workplaces:
+        return tuple(self._lockstep.exchange("a workplace", super().workplaces()[0]))[:MOST_PLACES]
 
     def has_overflowed(self) -> bool:
         return any(self._lockstep.exchange("an overflow", super().has_overflowed()))

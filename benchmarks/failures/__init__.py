@@ -1,0 +1,1 @@
+"""What ordinary failures cost a run that nobody watches: see main.py."""

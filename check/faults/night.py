@@ -1,0 +1,67 @@
+"""What befalls a run that nobody watches. The check has no launcher, so each fault plays that part too."""
+
+import signal
+import time
+
+from check.cluster.cluster import Cluster
+from check.faults.processes import send_to_etcd
+from check.faults.scripts import sheltered
+from check.faults.targets import come_back
+from check.records import until
+
+GAP_S = 20  # for training to go on, which is a third of `wait_for_node_s`
+
+
+def all_hang(c: Cluster) -> None:
+    """Every trainer stands in its own code, until it is interrupted and started again."""
+    if not c.in_step():
+        return
+    with sheltered(c, "C12", c.trainers, "all hung, and were interrupted"):
+        with c.down(c.trainers):
+            c.order(c.trainers, "validate", seconds=3600)
+            time.sleep(8)
+            c.send(c.trainers, signal.SIGINT)
+            c.expect("C12", c.await_exits(c.trainers, 60), "an interrupted trainer did not leave in 60 s")
+        come_back(c, c.trainers)
+
+
+def notice(c: Cluster) -> None:
+    """As at a preemption: every trainer and every etcd gets SIGTERM at one moment."""
+    if not c.in_step():
+        return
+    with sheltered(c, "C12", c.trainers, "all had notice, as did etcd"):
+        with c.down(c.trainers):
+            for keeper in c.keepers:
+                send_to_etcd(c, keeper, signal.SIGTERM)
+            c.send(c.trainers, signal.SIGTERM)
+            c.await_exits(c.trainers, 60)
+        come_back(c, c.trainers)
+
+
+def nodes_gone_for_good(c: Cluster) -> None:
+    """Every node that holds the model dies. Another joins, and the run is told not to wait for them."""
+    staffed = sorted({trainer.node for trainer in c.trainers})
+    if len(staffed) < 2 or not c.in_step():
+        return
+    new = c.random.choice(staffed)
+    old = [stager.node for stager in c.stagers if stager.node != new]
+    with c.down(c.on(*old)):
+        with c.crashed(c.on(new)):
+            c.advances(10, by=5)
+            c.kill(c.on(*old))
+        until(lambda: any(life.startswith("trainer") for life in _lives_on(c, new)), 30)
+        version = c.seen.version
+
+        def goes_on() -> bool:
+            if awaited := set(old).intersection(c.seen.status.get("awaited_nodes") or ()):
+                c.command("go-on", c.run, "--without-nodes", ",".join(awaited))
+            return bool(c.seen.version > version + 2)
+
+        c.expect(
+            "R2", until(goes_on, GAP_S, 1.0), f"no version for {GAP_S} s, though the old nodes were named"
+        )
+
+
+def _lives_on(c: Cluster, node: str) -> list[str]:
+    """Those that have started."""
+    return [role.life for role in c.on(node) if role.process and role.life in c.seen.latest]
