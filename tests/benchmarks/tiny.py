@@ -69,6 +69,16 @@ def cutting(_):
 
 
 @tiny
+def failures(directory):
+    """One case. The run closes before a commit is due, so what is refused is the last."""
+    peak = module("failures.peak")
+    small = {"seconds": 6, "keepers": 1, "simulation": {"ranks": 1, "feeders": 1}}
+    small["training"] = {"trainers": 1, "stagers": 1, "compute_ms": 10}
+    module("failures.peak", WORKLOAD=peak.changed(peak.WORKLOAD, small))
+    assert main("failures", f"--only overflow --under {directory}")["infinite_commits"] == 0
+
+
+@tiny
 def fanout(_):
     runs = module("fanout.runs", SETTLE_S=0, PACES={"first": "fast", "second": "slow"}, FAULTS=("paused",))
     with patch.object(runs.Site, "watch", lambda *_: (0, time.monotonic())):  # a short window may be empty

@@ -7,7 +7,9 @@ import pytest
 
 import headrace
 from headrace.core.settings.config import Config, parse_config
-from headrace.launch.rundir import NOTES, render
+from headrace.core.settings.run import Run
+from headrace.launch.rundir import NOTES, create_run, render
+from headrace.ledger.source import pointers_on_disk
 
 KEYS = [key for section in msgspec.to_builtins(Config()).values() for key in section]
 
@@ -48,3 +50,22 @@ def test_a_wrong_setting_is_named(settings, named):
 
 def test_a_byte_order_mark_changes_nothing():
     assert parse_config("# a note\r\n[run]\r\nseed = 7".encode("utf-8-sig")).run.seed == 7
+
+
+@pytest.mark.parametrize(
+    ("key", "choices"),
+    [("wire_dtype", '"float32" or "bfloat16" or "int8"'), ("checkpoint_history_mb", '"auto" or a number')],
+)
+def test_a_bad_choice_lists_the_good_ones(key, choices):
+    with pytest.raises(headrace.HeadraceError, match=f"training.{key}`, which takes {choices}"):
+        render({"training": {key: "fp16"}})
+
+
+@pytest.mark.parametrize("name", ["run.toml", "secret", "keeper-0/head.json"])
+def test_a_file_of_absurd_size_is_named_and_not_read(tmp_path, name):
+    create_run(tmp_path, {})
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    with path.open("ab") as file:
+        file.truncate(1 << 40)
+    with pytest.raises(headrace.HeadraceError, match=f"{name} .*it has 1,099,511,627,776 bytes"):
+        pointers_on_disk(Run.open(tmp_path))

@@ -28,7 +28,14 @@ def test_an_unsafe_version_is_refused_and_passed_over(tmp_path, version):
     assert find_etcd() == own
 
 
-@pytest.mark.parametrize("version", ["3.4.22", "3.5.6", "3.5.16"])
+@pytest.mark.parametrize("version", ["3.4.28", "3.4.45"])
+def test_one_that_cannot_serve_on_a_socket_is_refused(tmp_path, version):
+    etcd_of_version(tmp_path / "path", version)
+    with pytest.raises(HeadraceError, match=f"{version}, which cannot serve on a Unix socket"):
+        find_etcd()
+
+
+@pytest.mark.parametrize("version", ["3.4.22", "3.4.27", "3.5.6", "3.5.16"])
 def test_a_safe_version_on_the_path_comes_first(tmp_path, version):
     etcd_of_version(tmp_path / "venv/bin", "3.4.23")
     on_path = etcd_of_version(tmp_path / "path", version)

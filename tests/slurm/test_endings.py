@@ -13,6 +13,12 @@ from tests.cli.test_last_exits import DRIVER
 from tests.slurm.test_jobs import User
 from tests.system.rig import HEADRACE, until
 
+ENDS_AT_NOTICE = """
+import signal
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+open("listening", "w").close()
+time.sleep(3600)
+"""
 # It is busy until it is told, or the reaper would end it.
 WRITES_RESULTS = """
 import os
@@ -175,3 +181,20 @@ def test_a_job_after_a_crash_that_left_the_drain_only_in_etcd_runs_its_own_simul
     state, said = user.await_end(user.submit(1, *programs(simulation(then=WRITES_RESULTS), training())))
     assert state == "COMPLETED" and "the end of an earlier job" in said, said
     assert (here / "results").exists()
+
+
+def test_the_notice_of_a_preemption_commits_the_latest_version_and_saves_the_samples(site, tmp_path):
+    """The trainer's wrapper dies of the notice, and the simulation exits at it as if it had finished."""
+    user = User(site, tmp_path, nodes=1, notice_s=600)
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 3600")
+    rank = simulation(close="", then=ENDS_AT_NOTICE)
+    trainer = ["sh", "-c", '"$@"; exit', "sh", *training(batch=8)]
+    job = user.submit(1, "--simulation", shlex.join(rank), "--training", shlex.join(trainer))
+    until(lambda: user.status().get("version", 0) > 2 and (site.directory / "listening").exists())
+    site.run("scontrol", "update", "PartitionName=all", "State=DOWN")  # so that the job stays in the queue
+    user.preempt(nodes=1)
+    until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")
+    assert user.status()["verdict"]["code"] == "paused"
+    assert any((user.directory / "carry-over").iterdir())
+    versions = list(user.bring_home(keepers=1).versions())
+    assert len(versions) > 3 and all(version.survives for version in versions)

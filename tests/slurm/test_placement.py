@@ -1,8 +1,10 @@
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.allocation import gpus_on_every_node, parse_duration
-from headrace.launch.slurm.placement import place, trainers_last
+from headrace.launch.slurm.allocation import gpus_on_every_node, parse_duration, preempted_at
+from headrace.launch.slurm.gone_nodes import gone_nodes
+from headrace.launch.slurm.node import NodeSpec
+from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
 
 
 def test_a_spare_takes_a_failed_nodes_place_and_keepers_stay_away_from_ranks_while_they_can():
@@ -52,3 +54,19 @@ def test_a_member_gets_part_of_a_node_or_whole_nodes_and_a_spare_only_for_one_th
     assert roles.room_for(8, 4, living, {"c": 4}) == ["b", "d"]
     assert roles.room_for(8, 4, living, {"b": 4, "c": 4}) == []
     assert roles.room_for(8, 4, list("abce"), {"b": 4}) == ["c", "e"]
+
+
+def test_a_preemption_ends_the_job_when_its_notice_does_unless_it_was_before_a_requeue():
+    times = {"StartTime": "100", "EndTime": "220"}
+    assert [preempted_at(times | {"PreemptTime": at}) for at in ("N/A", "50", "200")] == [0, 0, 220]
+
+
+def test_nodes_are_gone_if_slurm_gave_them_up_their_job_has_ended_or_the_keepers_have_moved():
+    def spec(job, keeper, *nodes, suffix=""):
+        return NodeSpec("run", (keeper,), None, NodeRoles([], [*nodes], []), [], 1, suffix, "", True, job)
+
+    own = spec("1", "now:1", "a", "b")
+    joined = [spec(job, "now:1", "d", suffix=f".{job}") for job in "23"]
+    specs = [spec("1", "before:1", "a", "c"), own, *joined]
+    assert gone_nodes(specs, own, living=["a"], queue={"1", "2"}) == {"b", "c", "d.3"}
+    assert gone_nodes(specs, own, living=["a", "b"], queue=None) == {"c"}
