@@ -189,7 +189,7 @@ def test_the_notice_of_a_preemption_commits_the_latest_version_and_saves_the_sam
     user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 3600")
     rank = simulation(close="", then=ENDS_AT_NOTICE)
     trainer = ["sh", "-c", '"$@"; exit', "sh", *training(batch=8)]
-    job = user.submit(1, "--simulation", shlex.join(rank), "--training", shlex.join(trainer))
+    job = user.submit(1, "--simulation", shlex.join(rank), "--training", shlex.join(trainer), "--requeues=0")
     until(lambda: user.status().get("version", 0) > 2 and (site.directory / "listening").exists())
     site.run("scontrol", "update", "PartitionName=all", "State=DOWN")  # so that the job stays in the queue
     user.preempt(nodes=1)

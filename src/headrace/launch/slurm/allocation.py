@@ -66,7 +66,7 @@ class Allocation:
         self._name = f"{first['ArrayJobID']}_{first['ArrayTaskID']}" if is_task else self.id
         self.components = [self._expand(row["NodeList"]) for row in rows]  # several, if it is heterogeneous
         self.nodes = [node for component in self.components for node in component]
-        self.is_preempted = False  # when `living_nodes` last asked
+        self.is_preempted = False  # when Slurm was last asked for the nodes or the time left
 
     @property
     def own_env(self) -> dict[str, str]:
@@ -77,7 +77,7 @@ class Allocation:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
             rows = self._rows("NodeList", *PREEMPTION_FIELDS)
-            self.is_preempted = any(preempted_at(row) for row in rows)
+            self.is_preempted = any(map(preempted_at, rows))
             living = {node for row in rows for node in self._expand(row["NodeList"])}
             # Slurm may give a component that has lost all its nodes new ones, on which no step runs.
             self.nodes = [node for node in self.nodes if node in living] or self.nodes
@@ -92,6 +92,7 @@ class Allocation:
             rows = self._rows("TimeLeft", *PREEMPTION_FIELDS, timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
+        self.is_preempted = any(map(preempted_at, rows))
         limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
         graces = (max(0.0, at - time.time()) for at in map(preempted_at, rows) if at)
         return min([*map(parse_duration, limited), *graces], default=float("inf"))
@@ -155,6 +156,10 @@ class Allocation:
             "writing beside this job's: use another file system, or pass --no-locks."
         )
         self._check_on_each_node(problem, IS_LOCKED, path)
+
+    def may_requeue(self, most: int) -> bool:
+        """Slurm would itself requeue a job that it preempts, however often."""
+        return self.requeues < most or self.is_preempted
 
     def requeue(self) -> None:
         """Put the job back in the queue. Slurm answers by ending this job's processes."""

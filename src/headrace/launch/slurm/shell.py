@@ -67,7 +67,7 @@ def time_limit_warnings() -> list[int]:
 
 
 def requeue(allocation: Allocation, most: int) -> None:
-    if allocation.requeues >= most:
+    if not allocation.may_requeue(most):
         raise HeadraceError(
             f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
         )
@@ -87,12 +87,15 @@ class JobShell(Shell):
     ) -> None:
         self._options, self._allocation, self._supervisor = options, allocation, supervisor
         self._warnings, self._placement, self._starts = warnings, placement, starts
-        self.may_requeue = allocation.requeues < options.requeues
         self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
         self._probes: dict[Simulation, NodeProbe] = {}  # of the nodes of those that have failed
         self._ask_slurm_at = 0.0
         self._lacks_room = False
         self._nodes_per_member = 0
+
+    @property
+    def may_requeue(self) -> bool:
+        return self._allocation.may_requeue(self._options.requeues)
 
     def rules(self, **more: Any) -> LaunchRules:
         options = self._options
