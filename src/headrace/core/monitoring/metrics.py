@@ -22,7 +22,7 @@ from pyroaring import BitMap
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.monitoring.divergence import LossWatch
 from headrace.core.monitoring.measures import MOST_METRICS, keep_latest
-from headrace.core.monitoring.overflows import Overflows
+from headrace.core.monitoring.overflows import OverflowRecord
 from headrace.core.stored import migrations
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -365,7 +365,7 @@ class MetricsHistory(Struct):
     periods: Periods = field(default_factory=Periods)
     loss_watch: LossWatch = field(default_factory=LossWatch)
     scores: dict[str, Curve] = field(default_factory=dict)
-    overflows: Overflows = field(default_factory=Overflows)
+    overflows: OverflowRecord = field(default_factory=OverflowRecord)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:

@@ -10,7 +10,7 @@ from headrace.core.stored.records import Commit, Entry, EventBatch, Version
 SOUND_COMMITS = 2
 
 
-class Overflows(Struct, array_like=True):
+class OverflowRecord(Struct, array_like=True):
     committed: int = -1  # the latest checkpoint's version
     kept: int | None = None  # what that was at the latest overflow, unless training has got over it
     commits_since: int = 0

@@ -35,7 +35,7 @@ from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
-from headrace.trainer.loop.pulse import Pulse
+from headrace.trainer.loop.pulse import CallPulse
 from headrace.trainer.team.alone import Line
 from headrace.transport.memory import ArenaView, give_back, private_view
 from headrace.transport.presence import Seat
@@ -57,7 +57,7 @@ class StagerLink:
         self._driver.means.copies = parts.team.is_captain
         self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
-        self.pulse = Pulse(parts.run.config.training)
+        self.pulse = CallPulse(parts.run.config.training)
         self.deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self.on_silence: Callable[[], None] = lambda: None  # called after a wait that brought nothing
 

@@ -19,7 +19,7 @@ from headrace.trainer.loop.signals import SignalHold
 from headrace.transport.loop import NOTICE_VARIABLE
 
 
-class Pulse:
+class CallPulse:
     def __init__(self, settings: TrainingSettings) -> None:
         self._path = os.environ.get(JOINED_VARIABLE, "")
         self._every_s = settings.longest_silence_s / PULSES
