@@ -8,7 +8,7 @@ These are single runs, on three cores of a busy machine, with Slurm 22.05. The p
 | Slurm preempts the job, with 20 s of notice | 69 versions undone; no samples saved, and 19,552 lost | 0 undone; samples saved, and none lost. The run had closed 2.2 s after the notice. |
 | The weights overflow | 3 of the commits were not finite | 0. The run went back by itself, and trained on. |
 | Every trainer hangs, with `wait_for_trainer_s = 10` | Nothing ended them; a kill undid 32 versions | All had exited after 20 s, and 0 were undone |
-| The only training node is replaced by a second job's | 61.6 s with no version | 9.4 s, of which about 8 are that job's start and its import of PyTorch |
+| The only training node is replaced by a second job's | 61.6 s with no version | 9.4 s, most of it that job's start and its import of PyTorch |
 
 ## Preemption
 
