@@ -20,6 +20,7 @@ def all_hang(c: Cluster) -> None:
         with c.down(c.trainers):
             c.order(c.trainers, "validate", seconds=3600)
             time.sleep(8)
+            c.send(c.trainers, signal.SIGTERM)  # only noted: these scripts would train on after a Ctrl-C
             c.send(c.trainers, signal.SIGINT)
             c.expect("C12", c.await_exits(c.trainers, 60), "an interrupted trainer did not leave in 60 s")
         come_back(c, c.trainers)
