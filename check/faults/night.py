@@ -21,6 +21,7 @@ def all_hang(c: Cluster) -> None:
             c.order(c.trainers, "validate", seconds=3600)
             time.sleep(8)
             c.send(c.trainers, signal.SIGTERM)  # only noted: these scripts would train on after a Ctrl-C
+            time.sleep(1)  # with one signal pending, the kernel gives the next to another thread
             c.send(c.trainers, signal.SIGINT)
             c.expect("C12", c.await_exits(c.trainers, 60), "an interrupted trainer did not leave in 60 s")
         come_back(c, c.trainers)
