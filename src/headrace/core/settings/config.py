@@ -3,7 +3,7 @@
 import ipaddress
 import re
 import tomllib
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args, get_type_hints
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -154,6 +154,7 @@ class TrainingSettings(Section, frozen=True):
     train_on_versions: Count = 0
     wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/recovery/absences.py
     wait_for_node_s: Positive = 60.0  # whose trainers may be alive, though no stager answers for it
+    hung_after_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # launch/silence.py; 0 for wait_for_trainer_s
 
     def __post_init__(self) -> None:
         if (self.train_on_s or self.train_on_versions) and not self.replay_share:
@@ -164,6 +165,11 @@ class TrainingSettings(Section, frozen=True):
         if self.checkpoint_history_mb == "auto":
             return max(10_000 * MB, 4.1 * checkpoint_bytes)  # four, whose headers differ in length
         return self.checkpoint_history_mb * MB
+
+    @property
+    def longest_silence_s(self) -> float:
+        """Before a launcher restarts a trainer."""
+        return self.hung_after_s or self.wait_for_trainer_s
 
     @property
     def holds_out(self) -> bool:
@@ -206,9 +212,20 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
         raise HeadraceError(f"Correct {source}: it is not UTF-8 text, so save it as that.") from None
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         problem = str(error).replace("`$.", "`")
+        problem += _choices_for(problem)
         raise HeadraceError(
             f"Correct {source} (docs/configuration.md lists the settings): {problem}."
         ) from None
+
+
+def _choices_for(problem: str) -> str:
+    """The words that a setting takes, if msgspec has found another there."""
+    if not (found := re.fullmatch(r"Invalid enum value .* - at `(\w+)\.(\w+)`", problem, re.DOTALL)):
+        return ""
+    kind = get_type_hints(get_type_hints(Config)[found[1]])[found[2]]
+    words = [word for part in (kind, *get_args(kind)) for word in get_args(part) if isinstance(word, str)]
+    choices = [f'"{word}"' for word in words] + ["a number"] * (float in get_args(kind))
+    return f", which takes {' or '.join(choices)}"
 
 
 def check_keeper_hosts(config: Config) -> None:
