@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "e16a192662d46733",
+    9: "003bf5b606a4d6c7",
 }
 
 RECORDS = {
@@ -37,7 +37,7 @@ RECORDS = {
     5: "7d9ae254c93b0a69",
     6: "9d1e23397c767302",
     7: "e9b6f03eba5084cc",
-    8: "b7ab58a016e3f7ff",
+    8: "fe925fa2734fea53",
 }
 
 
