@@ -185,12 +185,13 @@ def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
     whole_steps = dict.fromkeys("ab", 0)
     for step in range(30):
         for kind in "ab":
-            whole_steps[kind] += not bench.put(step, kind, x=mesh).dropped
+            receipt = bench.put(step, kind, x=mesh)
+            whole_steps[kind] += receipt.kept / receipt.offered
         assert bench.rank.budget.spent_s <= 0.5
         bench.source.read()
         bench.backlog.drop("too_old")
         bench.drain()
-    assert min(whole_steps.values()) >= 8
+    assert 3 <= min(whole_steps.values()) <= max(whole_steps.values()) < 2 * min(whole_steps.values())
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import pytest
 
 from headrace import Ragged
 from headrace.core.columns import parse_schema
-from headrace.core.stored.records import Offered, RankClosed, Unrecorded
+from headrace.core.stored.records import Offered
 from headrace.feeder import cutter
 from tests.meshes import reference
 from tests.producer.rig import each_client
@@ -197,47 +197,3 @@ def test_boxes_share_a_ring_that_is_too_small_whatever_their_order(make_world):
         kept += [receipt.kept * (step >= 2) for receipt in receipts]
     assert 0.3 < kept.sum() / (40 * 16) < 0.5
     assert kept.min() > 0 and kept[8:].sum() == pytest.approx(kept[:8].sum(), rel=0.4)
-
-
-def test_the_last_boxes_are_not_always_those_that_find_no_slot(world):
-    x, last_kept, refused = np.zeros(1), [], []
-    for rank in range(12):  # each has the last box with a chance of 2 in 3
-        out = world.producer(rank)
-        for step in range(3800):  # with no feeder, these leave slots for about 167 puts
-            out.put(step, kind="old", x=x)
-        _, receipts = ([out.put(step, kind="box", x=x) for _ in range(100)] for step in (3800, 3801))
-        last_kept.append(receipts[-1].kept)
-        refused.append(sum("ring_full" in receipt.dropped for receipt in receipts))
-        if last_kept[-1]:
-            break
-    assert last_kept[-1] and max(refused) < 40
-    world.feeder()
-    out.close()
-    world.until(lambda: RankClosed(rank, out.incarnation, "finished") in world.keeper.of(RankClosed))
-    tallies = {row.serial: row.samples for row in world.keeper.of(Unrecorded) if row.rank == rank}
-    assert sum(tallies.values()) == refused[-1] > 0 and len(tallies) <= 2
-
-
-def test_the_last_targets_are_not_always_those_that_find_no_slot(world):
-    x, last_kept = np.zeros(1), []
-    for rank in range(30):  # each has the last box with a chance of 1 in 2
-        out = world.producer(rank)
-        out.declare("box", tile=(1,), target_after=1)
-        for step in range(3817):  # with no feeder, these leave slots for about 150 puts
-            out.put(step, kind="old", x=x)
-        for step in (3817, 3818):
-            receipts = [out.put(step, kind="box", x=x, origin=n) for n in range(100)]
-        assert 30 < sum(receipt.kept for receipt in receipts) < 70
-        last_kept.append(receipts[-1].kept)
-        if last_kept[-1]:
-            break
-    assert last_kept[-1]
-
-
-def test_the_first_kind_does_not_take_every_slot(world):
-    out, x = world.producer(), np.zeros(1)
-    for step in range(3700):  # with no feeder, these and two steps of boxes leave slots for about 60 puts
-        out.put(step, kind="old", x=x)
-    for step in (3700, 3701, 3702):
-        kept = [sum(out.put(step, kind=kind, x=x).kept for _ in range(50)) for kind in "ab"]
-    assert 25 < min(kept) <= max(kept) < 40

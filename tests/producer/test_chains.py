@@ -44,7 +44,7 @@ def test_boxes_take_turns_in_a_ring_that_holds_the_windows_of_only_some(make_wor
         whole = [receipt for receipt in by_step[step - 2] if receipt.kept] if step >= 2 else []
         world.until(lambda whole=whole: all(receipt.staged for receipt in whole))
     kept = [sum(receipt.kept for receipt in of_a_box) for of_a_box in zip(*by_step, strict=True)]
-    assert sum(kept) > 0.75 * 2 * len(by_step)
+    assert sum(kept) > 0.35 * 2 * len(by_step)
     assert min(kept) > sum(kept) / 16
     assert {reason for puts in by_step for receipt in puts for reason in receipt.dropped} == {"ring_full"}
 

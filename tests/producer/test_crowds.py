@@ -8,10 +8,9 @@ import pytest
 
 from headrace.core.stored.records import Offered, RankClosed, Unrecorded
 from headrace.producer.budget import Stopwatch
-from headrace.producer.turns import MOST_PUTS
 from headrace.ring.declaration import declare
 from tests.producer.rig import each_client
-from tests.producer.test_late import BOX, costed_rank
+from tests.producer.test_late import BOX, costed_rank, rank_with_slots
 from tests.producer.test_unruly import at_each_call
 
 
@@ -51,33 +50,32 @@ def test_every_part_of_a_crowded_mesh_has_its_turn_and_every_sample_is_counted(m
         receipts = [out.put(step, kind, x=x) for kind in "ab" for _ in kept[0]]
         assert [receipt.first for receipt in receipts] == 2 * list(range(6000))
         kept += np.reshape([receipt.kept * (step > 0) for receipt in receipts], kept.shape)
-        assert "ring_full" not in out.put(step, "probe", x=x).dropped or not step
         await_records(world, receipts)
     assert kept.reshape(24, -1).sum(1).min() > 0
     out.close()
     world.until(lambda: world.keeper.of(RankClosed))
     tallies = {row.serial: row.samples for row in world.keeper.of(Unrecorded)}
-    assert len(world.keeper.of(Offered)) + sum(tallies.values()) == 6 * 12_001
+    assert len(world.keeper.of(Offered)) + sum(tallies.values()) == 6 * 12_000
 
 
 @each_client
 def test_a_put_that_is_only_counted_is_still_checked(world):
     out, x = world.producer(), np.zeros(1)
     out.declare("k", tile=(1,), target_after=1)
-    receipts = [out.put(0, "k", x=x, origin=(n,)) for n in range(6000)]
+    receipts = [out.put(0, "k", x=x, origin=(n,)) for n in range(9000)]
     assert receipts[-1].dropped == {"ring_full": 1} and receipts[-1].indices("ring_full").tolist() == [0]
     with pytest.raises(ValueError, match="an `origin` of its own"):
-        out.put(0, "k", x=x, origin=(5999,))
+        out.put(0, "k", x=x, origin=(8999,))
     with pytest.raises(ValueError, match="Keep the fields"):
-        out.put(0, "k", x=x.astype("f4"), origin=(6000,))
-    assert out.put(0, "k", x=x, origin=(6000,)).first == 6000
+        out.put(0, "k", x=x.astype("f4"), origin=(9000,))
+    assert out.put(0, "k", x=x, origin=(9000,)).first == 9000
 
 
 @each_client
 def test_puts_that_are_only_counted_are_told_apart_by_their_names_and_shapes(world):
     out = world.producer()
     out.declare("k", tile=(2,))
-    sizes = [2 + n % 600 for n in range(MOST_PUTS + 2000)]
+    sizes = [2 + n % 600 for n in range(10_000)]
     assert [out.put(0, "k", x=np.zeros(size)).offered for size in sizes] == [-(-size // 2) for size in sizes]
     for wrong in {"y": np.zeros(2)}, {"x": np.zeros((2, 1))}, {"x": np.zeros(1)}, {"x": np.zeros(2, "i8")}:
         for _ in range(2):
@@ -111,9 +109,9 @@ class Tensor:
     ids=["NumPy's step", "a flag", "a tensor", "NumPy's origin"],
 )
 def test_a_put_that_is_only_counted_goes_the_short_way_whatever_its_types(step, more):
-    (rank, _), calls = costed_rank(0.0), count()
+    (rank, _), calls = rank_with_slots(64), count()
     rank.declare("mesh", declare(tile=(2, 2)))
-    for _ in range(MOST_PUTS + 2):
+    for _ in range(100):
         rank.put(step, "mesh", {"x": BOX} | more)
     with at_each_call(lambda: next(calls)):
         rank.put(step, "mesh", {"x": BOX} | more)

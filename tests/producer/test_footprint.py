@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from headrace.producer.room import Footprint
+from headrace.producer.footprint import Footprint
 
 MB = 1 << 20
 

@@ -11,7 +11,7 @@ import pytest
 
 from headrace import Ragged
 from headrace.core.settings.config import Config
-from headrace.producer.budget import Stopwatch, TimeBudget
+from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
 from headrace.ring import layout as ring
 from headrace.ring.declaration import declare
@@ -39,7 +39,7 @@ def test_the_short_way_refuses_and_records_what_the_long_way_does(seed):
     def story(short):
         (rank, buffer), random, told = late_rank(128, keep_rate=[1.0, 0.5][seed % 2]), Random(seed), []
         if not short:
-            rank.is_out_of_time = lambda step: False
+            rank._drop_quickly = lambda *_: None
         ragged = [
             Ragged(np.ones(2000), ends) for ends in (np.arange(1200), np.r_[:500, 0, 600], np.r_[0, 2001])
         ]
@@ -169,25 +169,12 @@ def rank_with_slots(slots, seed=0):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_when_slots_are_short_every_box_has_its_share_within_a_few_steps(seed):
+def test_when_slots_are_short_every_box_has_its_share_alike(seed):
     (rank, drain), kept = rank_with_slots(64, seed), np.zeros(60)
-    for step in range(18):
+    for step in range(60):
         kept += [bool(rank.put(step, "a", {"x": BOX}).kept and step) for _ in kept]
         drain()
-    assert 7 <= min(kept) <= max(kept) <= 9
-
-
-def test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared():
-    """As in C. It has already taken its chain by then."""
-    rank, _ = rank_with_slots(64)
-    rank.declare("box", declare(tile=(1,), target_after=1))
-    for step in range(13):  # these and a step of boxes leave slots for eight puts
-        rank.put(step, "old", {"x": np.zeros(1)})
-    for step in (13, 14):
-        for n in range(10):  # the last five are empty, and so have no targets
-            rank.put(step, "box", {"x": np.zeros(int(n < 5)), "origin": n})
-    turns = rank._earlier["box"].turns
-    assert turns.spares_targets and turns.granted == 8 - 5
+    assert 12 < min(kept) <= max(kept) <= 9 / 7 * min(kept)
 
 
 @pytest.mark.parametrize("how", [{}, {"tile": (2,)}, {"bunch": 2, "target_after": 1, "match": "x9"}])
@@ -229,30 +216,23 @@ def test_a_pace_that_varies_does_not_cost_the_last_boxes():
     assert kept[-50:].sum() > 0.85 * kept[:50].sum()
 
 
-@pytest.mark.parametrize(("slow_s", "quick_s"), [(0.08, 0.002), (0.15, 0.08), (0.5, 0.002)])
-def test_a_rank_that_had_time_for_few_boxes_claims_no_certainty_as_its_pace_recovers(slow_s, quick_s):
-    budget, random = TimeBudget(0.4), Random(0)
-    for step in range(8):
-        need_s, odds = slow_s if step < 3 else quick_s, []
-        for box in range(600):
-            budget.note_whole(series := f"{box} mesh")
-            if has_time := budget.allowance_s(series) >= need_s:
-                odds.append(budget.odds(series, None))
-            budget.spent_s += has_time * need_s
-            budget.note_need(series, has_time * need_s, 1.0 if has_time else None, 1 << 20)
-        assert step < 4 or (odds and max(odds) < 0.5)
-        budget = budget.next_step(random, 0.0, step + 1, set())
+@pytest.mark.parametrize(("slow_s", "quick_s"), [(0.08, 0.002), (0.15, 0.08), (0.5, 0.002), (0.006, 0.0015)])
+def test_a_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so(monkeypatch, slow_s, quick_s):
+    geometry, now, odds = ring.Geometry(), [0.0], []
+    buffer = bytearray(geometry.data_at + 160 * MB)
+    rank, drain = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: now[0]), Random(0)), Drain(buffer)
+    rank.declare("mesh", declare(tile=(1, 128 << 10)))
+    box = np.ones((1, 128 << 10), "u1")
 
+    def copy(source, target):
+        now[0] += slow_s if step < 3 else quick_s
 
-def test_a_crowded_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so():
-    budget, random = TimeBudget(0.4), Random(0)
-    for step in range(10):
-        need_s, kept = 0.006 if step < 5 else 0.0015, {}
-        for box in range(600):
-            budget.note_whole(series := f"{box} mesh")
-            if has_time := budget.allowance_s(series) >= need_s:
-                kept[box] = budget.odds(series, None)
-            budget.spent_s += has_time * need_s
-            budget.note_need(series, has_time * need_s, 1.0 if has_time else None, 1 << 20)
-        assert step < 2 or (max(kept) > 400 and min(kept.values()) < 0.6)
-        budget = budget.next_step(random, 0.0, step + 1, set())
+    monkeypatch.setattr("headrace.producer.whole.plain_copy", copy)
+    for step in range(32):
+        kept = [number for number in range(600) if rank.put(step, "mesh", {"x": box}).kept]
+        for block in drain.blocks():
+            odds += [block.put.chance] * (step > 0)
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert len(kept) > 0.2 / quick_s and max(odds) < 0.5
+    assert len(kept) < 100 or (min(kept) < 200 and max(kept) > 400)

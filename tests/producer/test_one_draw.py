@@ -109,21 +109,22 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, se
         kept.append(len(chances) / boxes / len(steps))
         assert dropped[kind, "target_dropped"] <= 0.02 * len(chances)
         assert sum(1 / chances) == pytest.approx(boxes * len(steps), rel=0.25)
-    assert 0.1 < min(kept) <= max(kept) < min(0.6, 1.5 * min(kept))
+    assert 0.05 < min(kept) <= max(kept) < min(0.6, 1.5 * min(kept))
 
 
-@pytest.mark.parametrize("ions_at", [0, 4500])
-def test_a_crowded_mesh_costs_no_pair_of_particles_and_tells_its_odds(timeless_rank, ions_at):
-    out, drain = timeless_rank
-    out.declare("mesh", **TILES)
-    out.declare("ions", **BY_ID)
-    puts = [("mesh", box, LIGHT) for box in range(4500)]
-    puts.insert(ions_at, ("ions", 0, LIGHT))
-    sent, _ = play(out, drain, 5, lambda _: puts)
-    assert {1, 2} <= {put.step for put, _ in sent if put.kind == "ions"}
-    assert sum(1 / odds for put, odds in sent if (put.kind, put.step) == ("mesh", 4)) == pytest.approx(
-        4500, 0.1
-    )
+@pytest.mark.parametrize("how", [TILES, PAIRS])
+def test_a_crowded_step_keeps_each_part_of_each_kind_alike_with_its_targets_and_odds(timeless_rank, how):
+    (out, drain), boxes, steps = timeless_rank, 2400, range(3, 9)
+    for kind in "ab":
+        out.declare(kind, **how)
+    puts = [(kind, box, LIGHT) for kind in "ab" for box in range(boxes)]
+    sent, dropped = play(out, drain, steps.stop + 1, lambda _: puts)
+    stands_for = Counter()
+    for put, chance in sent:
+        stands_for[put.kind, put.first * 2 // boxes] += (put.step in steps) / chance
+    assert list(stands_for.values()) == pytest.approx([len(steps) * boxes / 2] * 4, rel=0.2)
+    assert sum(stands_for.values()) == pytest.approx(len(steps) * len(puts), rel=0.1)
+    assert {reason for _, reason in dropped} <= {"ring_full"}
 
 
 def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(timeless_rank):

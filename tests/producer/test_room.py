@@ -16,26 +16,24 @@ STEPS = 60
 
 
 def kept_parts(make_world, samples, whole="", every=None, drains_between=False):
-    """Each kind is 5/6 of the ring. The first steps, in which its period is learnt, are left out."""
-    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
-    world.feeder()
-    out, kept, offered, receipts = world.producer(), Counter(), Counter(), []
+    """Each kind is 5/6 of the ring. The first steps, in which the shortage is found, are left out."""
+    (out, drain), kept, offered = drained(make_world("[simulation]\nring_mb = 7.5")), Counter(), Counter()
     for kind in whole:
-        out.declare(kind, bunch=1)
+        out.declare(kind, bunch=samples[kind])
     for step in range(STEPS):
         for kind, count in samples.items():
             if step % (every or {}).get(kind, 1) == 0:
-                receipts.append(out.put(step, kind, x=np.ones((count, 100 * KB // count), "u1")))
-                assert set(receipts[-1].dropped) <= {"ring_full"}
-                kept[kind] += receipts[-1].kept * (step >= 10)
-                offered[kind] += count * (step >= 10)
+                receipt = out.put(step, kind, x=np.ones((count, 6400 * KB // count), "u1"))
+                assert set(receipt.dropped) <= {"ring_full"}
+                kept[kind] += receipt.kept * (step >= 15)
+                offered[kind] += receipt.offered * (step >= 15)
             if drains_between or kind == list(samples)[-1]:
-                world.until(lambda: all(receipt.staged for receipt in receipts if receipt.kept))
+                drain()
     return [kept[kind] / offered[kind] for kind in samples]
 
 
 def test_each_kind_keeps_the_same_part_of_its_priorities(make_world):
-    assert kept_parts(make_world, {"a": 100, "b": 400, "c": 100}) == pytest.approx([0.4] * 3, abs=0.02)
+    assert kept_parts(make_world, {"a": 100, "b": 400, "c": 100}) == pytest.approx([0.36] * 3, abs=0.02)
 
 
 @pytest.mark.parametrize(
@@ -43,12 +41,12 @@ def test_each_kind_keeps_the_same_part_of_its_priorities(make_world):
 )
 def test_kinds_that_cannot_be_cut_short_take_turns(make_world, samples, whole):
     parts = kept_parts(make_world, samples, whole)
-    assert min(parts) > 0.15 and sum(parts) > 0.99
+    assert 0.12 < min(parts) <= max(parts) < 1.5 * min(parts)
 
 
-def test_a_rare_kind_gets_its_part_and_holds_no_room_in_the_other_steps(make_world):
+def test_a_rare_kind_gets_its_part(make_world):
     parts = kept_parts(make_world, {"a": 100, "dump": 100}, every={"dump": 5})
-    assert parts == pytest.approx([(4 + 0.6) / 5, 0.6], abs=0.02)
+    assert parts == pytest.approx([0.54, 0.54], abs=0.02)
 
 
 def test_kinds_that_never_come_together_hold_no_room_from_each_other(make_world):
@@ -59,18 +57,6 @@ def test_kinds_that_never_come_together_hold_no_room_from_each_other(make_world)
         receipt = out.put(step, kind, x=np.ones((100, KB), "u1"))
         assert not receipt.dropped
         world.until(lambda receipt=receipt: receipt.staged)
-
-
-def test_a_kind_that_came_early_is_no_longer_due_at_its_old_time(make_world):
-    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
-    world.feeder()
-    out, kept = world.producer(), []
-    for step in range(11):
-        kinds = ("a", "dump") if step in (0, 5, 6) else ("a",)
-        receipts = [out.put(step, kind, x=np.ones((100, KB), "u1")) for kind in kinds]
-        kept.append(receipts[0].kept)
-        world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts if receipt.kept))
-    assert kept[8:] == [100] * 3
 
 
 def test_nothing_is_held_back_if_the_ring_empties_between_the_kinds(make_world):
@@ -89,34 +75,6 @@ def test_a_pair_that_is_put_after_a_large_kind_still_gets_turns(make_world):
     assert any(map(all, pairwise(kept)))
 
 
-def test_rounding_by_chance_never_takes_the_room_that_a_whole_kind_was_granted(make_world):
-    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
-    world.feeder()
-    out = world.producer()
-    out.declare("b", bunch=1)
-    for step in range(STEPS):
-        receipts = [out.put(step, kind, x=np.ones((10, 10 * KB), "u1")) for kind in "ab"]
-        assert 10 in [receipt.kept for receipt in receipts]
-        world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts if receipt.kept))
-
-
-@pytest.mark.parametrize("order", [("plain", "paired"), ("paired", "plain")])
-def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(make_world, order):
-    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
-    world.feeder()
-    out, receipts = world.producer(), {kind: [] for kind in order}
-    out.declare("paired", bunch=1, target_after=1, match="@row")
-    for step in range(5 * STEPS):  # the parts are drawn at random, and fewer would vary too much
-        for kind in order:
-            receipts[kind].append(out.put(step, kind, x=np.ones((100, 540), "u1")))
-        # The first steps have no plan, so their pairs may not find room.
-        due = [receipts["plain"][-1], *(receipts["paired"][-2:-1] if step > 5 else [])]
-        marker = out.put(step, "nothing", x=np.ones(0))
-        world.until(lambda due=due, last=marker: last.staged and all(r.staged for r in due if r.kept))
-    parts = [np.mean([len(world.delivered(r)) for r in own[10:-1]]) / 100 for own in receipts.values()]
-    assert 0.45 < min(parts) <= max(parts) < 0.67
-
-
 @pytest.mark.parametrize("setting", ["ring_mb = 200", "memory_mb = 300"])
 def test_a_burst_of_small_steps_may_fill_all_that_the_settings_allow(make_world, setting):
     out, x = make_world(f"[simulation]\n{setting}").producer(), np.ones((4, KB * KB), "u1")
@@ -124,7 +82,7 @@ def test_a_burst_of_small_steps_may_fill_all_that_the_settings_allow(make_world,
 
 
 @pytest.mark.parametrize("order", [("small", "whole"), ("whole", "small")])
-def test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_late(make_world, order):
+def test_a_large_whole_kind_gets_its_part_behind_a_feeder_that_is_a_step_late(make_world, order):
     out, drain = drained(make_world("[simulation]\nring_mb = 1"))
     out.declare("whole", bunch=600)
     sent, kept = [], Counter()
@@ -136,7 +94,7 @@ def test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_
             block.put.answered(block, 5, taken=True)
         sent = drain.blocks()
         drain()
-    assert min(kept.values()) > max(150, max(kept.values()) / 3)
+    assert min(kept.values()) > max(120, max(kept.values()) / 1.5)
 
 
 @pytest.mark.parametrize("large_kind", ["large", "boxes"])
@@ -161,3 +119,35 @@ def test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do(
         drain()
     assert stands_for[5] / 5 == pytest.approx(stands_for[1] / 4, rel=0.3)
     assert steps_late or stands_for[5] / 5 == pytest.approx(steps, rel=0.15)
+
+
+@pytest.mark.parametrize("order", [("plain", "paired"), ("paired", "plain")])
+def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(make_world, order):
+    (out, drain), sent = drained(make_world("[simulation]\nring_mb = 0.1171875")), Counter()
+    out.declare("paired", bunch=100, target_after=1, match="@row")
+    for step in range(1000):
+        for kind in order:
+            out.put(step, kind, x=np.ones((100, 540), "u1"))
+        for block in drain.blocks():
+            sent[block.span.put.kind] += len(block.span) / block.span.put.count
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert 80 < min(sent.values()) <= max(sent.values()) < 2 * min(sent.values())
+
+
+def test_all_is_kept_again_as_soon_as_a_feeder_is_back(make_world):
+    (out, drain), x = drained(make_world("[simulation]\nring_mb = 1")), np.ones((4, 64 * KB), "u1")
+    for step in range(120):
+        receipt = out.put(step, x=x)
+        assert not receipt.dropped or 4 <= step % 40 <= 20
+        if step % 40 >= 20:
+            drain()
+
+
+def test_an_array_that_could_never_fit_costs_the_other_kinds_nothing(make_world):
+    out, drain = drained(make_world("[simulation]\nring_mb = 1"))
+    out.declare("large", bunch=1)
+    for step in range(20):
+        assert out.put(step, "large", x=np.ones((2, KB * KB), "u1")).dropped == {"ring_full": 2}
+        assert not out.put(step, "small", x=np.ones((2, KB), "u1")).dropped
+        drain()

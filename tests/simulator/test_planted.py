@@ -46,7 +46,7 @@ def wrap(patch, owner, name, wrapper):
 
 @plant("P1", "blocked", first_seed=89)
 def a_put_ignores_its_deadline(patch):
-    patch.setattr(TimeBudget, "allowance_s", lambda self, kind: 100.0)
+    patch.setattr(TimeBudget, "spare_s", lambda self: 100.0)
 
 
 @plant("P1", "unaccounted")

@@ -53,11 +53,11 @@ class Copier:
     def copy_whole(
         self, whole: Whole, wanted: int, stop_at: float, chunks: list[WrittenChunk], is_last: bool
     ) -> tuple[Reason, float]:
-        """Append one chunk, or none. Returns why not, and the share of the copy that there was time for."""
+        """Append one chunk, or none. Returns why not, and the share of the copy that was made."""
         nbytes = whole.room_bytes
         offset = self._take(nbytes, chunks, is_last)
         if offset is None:
-            return Reason.RING_FULL, 1.0
+            return Reason.RING_FULL, 0.0
         chunks.append(WrittenChunk(0, wanted, offset, nbytes))
         done = whole.copy(self._writer.data[offset : offset + nbytes], lambda: self._now() >= stop_at)
         if done < 1:

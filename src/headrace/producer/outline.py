@@ -1,4 +1,4 @@
-"""Checks a put whose values will not be copied, because its step's time is spent.
+"""Checks a put whose values will not be copied, because it lost its draw or its step's time is spent.
 
 Such puts can only add to the time that the simulation waits, and a step may have thousands. Whether plain
 arrays are right depends only on their names, dtypes and shapes, so each such form is checked once.
@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from headrace.core.columns import LENGTH, Ragged
+from headrace.core.extents import aligned
 from headrace.producer.gather import Fields, checked_rows
 from headrace.producer.whole import Whole
 from headrace.ring.declaration import Cut
@@ -23,6 +24,12 @@ class Outline(NamedTuple):
     samples: int
     nbytes: int
     schema: bytes
+    room_bytes: int  # that a copy of all would take
+
+    @staticmethod
+    def of(fields: Fields | Whole) -> "Outline":
+        room_bytes = fields.room_bytes if isinstance(fields, Whole) else aligned(fields.nbytes)
+        return Outline(fields.count, fields.nbytes, fields.schema, room_bytes)
 
 
 def has_plain_origin(values: Mapping[str, Any]) -> bool:
@@ -57,9 +64,10 @@ class Outlines:
             if len(self._by_form) == MAX_FORMS:
                 self._by_form.clear()
             others = fields.nbytes - _ragged_bytes(values, ragged)
-            outline = self._by_form[key] = Outline(fields.count, others, fields.schema)
+            outline = self._by_form[key] = Outline.of(fields)._replace(nbytes=others)
         if ragged:  # whose offsets must be read each time
-            return Outline(outline.samples, outline.nbytes + _ragged_bytes(values, ragged), outline.schema)
+            nbytes = outline.nbytes + _ragged_bytes(values, ragged)
+            return Outline(outline.samples, nbytes, outline.schema, aligned(nbytes))
         return outline
 
 

@@ -29,9 +29,9 @@ from headrace.producer.errands import (
     start_errand,
     try_errand,
 )
+from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
-from headrace.producer.room import Footprint
 from headrace.producer.share import RingShare
 from headrace.ring import declaration
 from headrace.ring.endings import leave_ending
@@ -325,7 +325,8 @@ class Producer:
             return receipt
 
     def _after_put(self) -> float:
-        if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
+        budget = self._rank.budget
+        if (puts := budget.puts - budget.brief_puts) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._share.show()
             feeder = self._rank.writer.feeder
             if not (self._doorbell.ring() and feeder):
@@ -336,7 +337,7 @@ class Producer:
         self._footprint.note(
             self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
         )
-        if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
+        if budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
             with tolerating(OSError):  # memory that is locked stays, as the simulation asked
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))

@@ -1,10 +1,12 @@
 """A rank's decisions: which samples of a put to keep, and when to stop copying them.
 
 Samples are copied best priority first, so wherever the copying stops (keep rate, deadline, full ring), what
-was kept is a fair draw. Arrays that the feeder will cut are copied whole or not at all. Nothing is published
-until the end of the put. Memory, clock and randomness are handed in; producer.py has the real ones.
+was kept is a fair draw. Arrays that the feeder will cut are copied whole or not at all. If not all puts fit,
+draws.py says which are copied. Nothing is published until the end of the put. Memory, clock and randomness
+are handed in; producer.py has the real ones.
 """
 
+import math
 import operator
 import struct
 from collections.abc import Callable, Mapping, Sequence
@@ -22,19 +24,17 @@ from headrace.core.host import new_id
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
 from headrace.core.settings.config import MB, Config
 from headrace.core.stored.records import Reason
-from headrace.producer.budget import BRIEF_S, Stopwatch, TimeBudget
+from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
+from headrace.producer.chains import Chain, Chains
 from headrace.producer.copier import Copier
+from headrace.producer.draws import Draws, KindDraws
 from headrace.producer.gather import Fields, read_in_time
-from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
-from headrace.producer.order import Ticket, all_boxes
+from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
-from headrace.producer.room import FEW_PIECES, Need
 from headrace.producer.share import burst_bytes
-from headrace.producer.space import RECLAIMING_PUTS, Space
-from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin, split_part
 from headrace.ring import layout as ring
-from headrace.ring.declaration import BY_ROW, PLACE_BITS, Cut, Declaration
+from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
@@ -44,6 +44,10 @@ RING_FULL = Reason.RING_FULL  # an enum is slow to look in
 PLAIN = (np.ndarray, np.generic, int, float, complex)
 LEAST_READING_S = 0.02  # however late a put is, so that its tensors are checked
 MOST_INSPECTED = 1 << 16  # values of a list
+# Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
+# and only as often as comes to so many looks a put. Those first few never go the short way.
+FIRST_PUTS, LOOKS_A_PUT = 8, 16
+FEW_COPIES = 8  # a ring that holds fewer is small for them
 
 
 class Receipt(Struct, gc=False, eq=False):
@@ -97,6 +101,26 @@ class Receipt(Struct, gc=False, eq=False):
         )
 
 
+class Put(Struct, gc=False):
+    """One whose arguments are good, and what becomes of it."""
+
+    id: PutId
+    known: Known
+    draws: KindDraws
+    outline: Outline
+    box: int
+    began: float
+    keep_share: float
+    wanted: int  # the priorities that the keep rate leaves
+    allowed: int = 0  # those that its draw leaves
+    odds: float = 1.0  # that its draw left any
+    kept: int = 0
+    reason: Reason = RING_FULL  # for those that were wanted and not kept
+    is_target: bool = False
+    chain: Chain | None = None  # that waited for it
+    copied_bytes: float = 0.0  # also in vain
+
+
 class Rank:
     def __init__(
         self,
@@ -117,19 +141,20 @@ class Rank:
         self._config, self._random, self._remind = config, random, remind
         self._stopwatch, self._now = stopwatch, stopwatch.own_now
         self.rank, self.incarnation = rank, new_id(random)
-        self._seed = self.incarnation  # of its tickets, which outlast a rewind
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
         self.step: int | None = None
-        self._space = Space(self.writer, random, lambda: self.budget)
-        self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
-        self._copier = Copier(self.writer, self._now, self._space.reclaim)
-        self._earlier: dict[str, Earlier] = {}  # by kind
+        self.kinds = Kinds(config, rank, self.writer)
+        self._draws = Draws(self.writer, self.budget, random.getrandbits(63))
+        self._chains = Chains()
+        self._copier = Copier(self.writer, self._now, self._reclaim)
+        self._outlines = Outlines()
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had, and their parts
         self._part = ""  # that of the put under way, as `_boxes` would have it
-        self._last_puts: dict[str, int] = {}  # by kind: how many its latest step looked at
-        self._outlines = Outlines()
+        self._step_bytes = 0  # of the present step's puts that went the long way
+        self._looks_left = 0  # that this step may spend on reclaiming
+        self._stop_at = 0.0  # when the put under way must stop reading and copying
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         self.kinds.declare(kind, declaration)
@@ -150,153 +175,234 @@ class Rank:
         is_again, self._part = False, ""
         if (self.kinds.has_ids or "part" in values) and not layout:
             is_again, values = self._heed_part(step, kind, values)
-        if not is_again:
-            if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
-                return receipt
-            if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
-                return receipt
+        is_first = is_again or step != self.step
+        is_among_many = not is_first and self.budget.puts >= FIRST_PUTS
+        if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began)):
+            return receipt
+        kind, fields, box, is_read = self._check(step, kind, values, layout, began, is_first)
+        known = self.kinds.learn(kind, fields.schema)
+
+        # The arguments are good. Nothing above has changed what a later put may do.
+        self.writer.begin()
+        self._stopwatch.may_sleep(False)
+        if is_first:
+            self._begin_step(step, is_again)
+        put = self._enter(step, kind, known, fields, box, began)
+        self._stop_at = min(self._stop_at, began + is_read * self._spare_s(put.is_target))
+        chunks: list[WrittenChunk] = []
+        if has_slot := self._find_slot(put):
+            self._copy(put, fields, chunks)
+        if put.kept < put.allowed and self._draws.may_fit(put.draws, put.outline):
+            self._draws.was_cut = True
+        self.budget.untimed_s += UNTIMED_S
+        spent_s = self.spend()  # now, so that the entry has it
+        receipt = self._publish(put, chunks) if has_slot else self._count(put.id, put.draws.cut)
+        self.writer.end()
+        spent_s += afterwards()
+        if put.copied_bytes:
+            self._draws.note_copying(put.draws, put.copied_bytes, spent_s)
+        return receipt
+
+    def _check(
+        self,
+        step: int,
+        kind: str | None,
+        values: Mapping[str, Any],
+        layout: Sequence[int],
+        began: float,
+        is_first: bool,
+    ) -> tuple[str, Fields | Whole, int, bool]:
+        """Raises if the put is wrong. Returns its kind, fields and box, and whether all were read in time."""
         may_sleep = False
         for name in values:
             may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
         if may_sleep:
             self._stopwatch.may_sleep()
-        step = checked_step(step)
+        checked_step(step)
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
-        # Opening counts towards the first step.
-        budget, is_first = self.budget, is_again or step != self.step
-        if is_first and self.step is not None:
-            targets = self._space.chains.targets_of(step)
-            budget = budget.next_step(self._random, self._crowds.expected_s, step, targets)
-        earlier = (None if is_first else self._earlier.get(kind)) or Earlier()
-        series = f"{(number := earlier.looked_at)} {kind}"
-        stop_at = began + budget.allowance_s(series)
         declared = self.kinds.declared.get(kind) or self.kinds.undeclared(kind)
-        cutting, origin, _, _ = declared
+        cut, origin, _, _ = declared
         if is_unnamed and kind not in self.kinds.known and kind not in self.kinds.declared and values:
             self.kinds.check_unnamed(values)
+        is_fresh = is_first and self.step is not None  # opening counts towards the first step
+        self._stop_at = began + (self.budget.deadline_s if is_fresh else self.budget.spare_s())
         is_read = True
         if may_sleep and len(values) > 1:
-            read_by, ids = began + max(budget.left_s, LEAST_READING_S), cutting.id_field if cutting else None
-            values, is_read = read_in_time(values, ids, lambda: self._now() >= read_by)
-        fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
-        if fields.count > MAX_COUNT - earlier.samples:
+            read_by = max(self._stop_at, began + LEAST_READING_S)
+            values, is_read = read_in_time(
+                values, cut.id_field if cut else None, lambda: self._now() >= read_by
+            )
+        fields = Whole(cut, origin, values) if cut else Fields(values, self._is_late)
+        earlier = None if is_first else self._draws.present.get(kind)
+        box, samples = (earlier.puts, earlier.samples) if earlier else (0, 0)
+        if fields.count > MAX_COUNT - samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        box = earlier.puts
         if isinstance(fields, Whole):
             declared.check_placing(fields.origin is not origin)
-            box = _box(fields.cut, fields.origin, earlier.puts, layout)
+            box = _box(fields.cut, fields.origin, box, layout)
         if not is_first and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target. If the step is being done again, number its puts by `part`."
             )
         if not is_read:
-            fields.schema, stop_at = b"", began
+            fields.schema = b""
         elif isinstance(fields, Whole) and not (kind in self.kinds.known and self.kinds.known[kind].schema):
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
         elif not fields.schema:
             self.kinds.check_names(kind, values)
-        known = self.kinds.learn(kind, fields.schema)
+        return kind, fields, box, is_read
 
-        # The arguments are good. Nothing above has changed what a later put may do.
-        writer = self.writer
-        writer.begin()
-        self._stopwatch.may_sleep(False)
-        if is_first:
-            self.heed_share()
-        if is_again or (self.step is not None and step < self.step):
-            self.incarnation = new_id(self._random)
-            self._space.rewind()
-        if is_first and self.step is not None:
+    def _is_late(self) -> bool:
+        return self._now() >= self._stop_at
+
+    def _spare_s(self, is_target: bool) -> float:
+        return self.budget.spare_s() - (0.0 if is_target else self._chains.due.seconds)
+
+    def _begin_step(self, step: int, is_again: bool) -> None:
+        self.heed_share()
+        if self.step is not None:
+            self._draws.end_step()
+            self.budget.next_step()
             self._stopwatch.next_step()
-        self.step, self.budget = step, budget
-        if is_first:
-            self._crowds.end_step(self._earlier, budget.unheld_share)
-            self._earlier, self._boxes = {}, set()
-        if not earlier.puts:
-            earlier.thinning = self._crowds.draw(kind, step, cutting)
-        is_left_out = self._crowds.leaves_out(earlier)
-        put = self._number(step, kind, earlier, fields.count, cutting, box)
-        target_after = cutting.target_after if cutting else 0
-        self._space.prepare(step, fields.nbytes, is_first)
-        if is_first and budget.is_crowded and not is_left_out:
-            budget.note_planning(self._now() - began)
-        if is_left_out:
-            return self._count(put, cutting)
-        self._look_at(kind, earlier)
-        space, chains = self._space, self._space.chains
-        ticket, chain, is_target, has_time = None, None, False, True
-        if cutting and target_after:
-            ticket, is_target = self._ticket(series, kind, box, cutting)[0], chains.awaits((kind, box))
-            chain = chains.take((kind, box), is_empty=not put.count)
-            has_time = budget.has_turn(series, ticket, is_target)
-            stop_at = began + is_read * budget.allowance_s(series)
+            if is_again or step < self.step:
+                self.incarnation, self._chains = new_id(self._random), Chains()
+        self.step, self._boxes = step, set()
+        self._step_bytes = self._looks_left = 0
+        self._chains.begin_step(step)
 
-        permutation = self.draw(put)
-        share = min(1.0, writer.keep_rate * known.weight)
-        wanted = min(put.count, permutation.kept(share))
-        allowed = space.allowance(series, _need(fields, wanted, is_target))
-        turns = earlier.turns
-        has_turn = turns is None or turns.include(number) or (is_target and turns.spares_targets)
-        if not writer.catch_up(self.incarnation, has_turn):
-            writer.tally(step, put.count, _id_kinds(kind, cutting, put.count))
-            if isinstance(fields, Whole) and target_after and wanted and not is_target:
-                # It is refused, but having asked, it ends the turns of the chains that hold the slots.
-                chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
-                space.note_luck(kind, fields.nbytes, has_room=False)
-            writer.end()
-            budget.note_need(series, self.spend() + afterwards(), 1, fields.nbytes)
-            return self._receipt(put, 0, put.count, Reason.RING_FULL)
+    def _enter(
+        self, step: int, kind: str, known: Known, fields: Fields | Whole, box: int, began: float
+    ) -> Put:
+        """Adds a put to its step, and makes its draws: for the keep rate, and then for the kind's share."""
+        writer, cut, outline = (
+            self.writer,
+            fields.cut if isinstance(fields, Whole) else None,
+            Outline.of(fields),
+        )
+        self._step_bytes += fields.nbytes
+        self._looks_left += LOOKS_A_PUT
+        # Twice what waits for a target, since the gaps between large pieces are of no use.
+        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._chains.held.nbytes)
+        if self.budget.puts < FIRST_PUTS:
+            self._reclaim()
+        draws = self._draws.present.get(kind) or self._draws.begin_kind(kind, cut)
+        id = PutId(self.rank, self.incarnation, step, kind, fields.count, draws.samples)
+        keep_share = min(1.0, writer.keep_rate * known.weight)
+        put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
+        pieces = self._draws.pieces(draws, outline, keep_share)
+        put.allowed = put.wanted
+        if draws.share < 1:
+            won = math.ceil(pieces * draws.share - draws.draw(step, box, self.budget.puts))
+            put.allowed, put.odds = -(-put.wanted * won // pieces), min(1.0, pieces * draws.share)
+        self._draws.ask(draws, outline, keep_share, pieces)
+        if draws.span:
+            self._boxes.update((f"{box} {kind}", self._part))
+            put.is_target = self._chains.awaits((kind, box))
+            put.chain = self._chains.take((kind, box), is_empty=not id.count)
+        return put
 
-        chunks: list[WrittenChunk] = []
-        done = 1.0
-        if writer.stopped:
-            wanted, cut = put.count, Reason.RUN_ENDED
-        elif isinstance(fields, Fields):
-            cut = self._copier.copy_samples(fields, permutation, allowed, stop_at, chunks)
-            if cut == Reason.DEADLINE:
-                done = (chunks[-1].hi if chunks else 0) / allowed
-        elif not (wanted or (is_target and put.count)):
-            cut = Reason.DEADLINE  # of no priorities
-        elif not (is_target or has_time):
-            cut, done = Reason.DEADLINE, 0.0
-        elif not is_target and not space.may_copy((kind, box), fields, allowed > 0):
-            cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
-        else:
-            budget.note_whole(series)
-            ending = chain is not None and (chain.ending or not self._space.room.may_renew())
-            if is_target and chain is None:
-                ending = not (wanted and has_time and space.may_copy((kind, box), fields, allowed > 0))
-            ending |= not has_time
-            # In the middle of a small ring, it could leave no gap for its target on either side.
-            is_last = (
-                bool(target_after) and not is_target and FEW_PIECES * fields.room_bytes > writer.most_bytes
-            )
-            cut, done = self._copier.copy_whole(fields, 0 if ending else wanted, stop_at, chunks, is_last)
-            if ending and chunks and has_time:
-                cut = Reason.RING_FULL  # of its own samples: it is another chain's or kind's turn
-        kept = chunks[-1].hi if chunks else 0
-        if chunks and cutting and target_after:
-            chains.extend((kind, box), series, cutting, chain, chunks[0].nbytes, kept > 0)
-        elif not target_after:
-            space.passing_bytes += sum(chunk.nbytes for chunk in chunks)
-        odds = budget.odds(series, ticket) * earlier.odds(ticket is not None) if kept else 1.0
-        if wanted and (kept or cut is RING_FULL):
-            of_room = space.note_luck(kind, fields.nbytes, kept > 0)
-            odds *= of_room if cutting else 1.0  # samples that are cut short tell their own
-        copied_s = self.spend()  # now, so that the entry has it
+    def _wanted(self, id: PutId, keep_share: float) -> int:
+        return id.count if keep_share >= 1 else min(id.count, self.draw(id).kept(keep_share))
+
+    def _reclaim(self) -> None:
+        if self.budget.puts <= FIRST_PUTS:
+            self.writer.reclaim()
+        elif self._looks_left > 0 and self.budget.left_s > 0:
+            self._looks_left -= self.writer.reclaim()
+
+    def _find_slot(self, put: Put) -> bool:
+        """If there is none, it is only counted. The step's targets have theirs first."""
+        writer, is_crowded = self.writer, self._draws.is_crowded
+        needed = 2 if put.is_target else 2 + (2 + is_crowded) * self._chains.due.puts
+        if writer.slots_for_puts < needed + 2:
+            self._reclaim()
+        is_worth_one = put.allowed > 0 or put.is_target or not is_crowded
+        return writer.catch_up(self.incarnation, is_worth_one and writer.slots_for_puts >= needed)
+
+    def _copy(self, put: Put, fields: Fields | Whole, chunks: list[WrittenChunk]) -> None:
+        """As much as its draw, the time and the room allow."""
+        put.reason = put.draws.reason
+        if self.writer.stopped:
+            put.wanted, put.allowed, put.reason = put.id.count, 0, Reason.RUN_ENDED
+        elif isinstance(fields, Whole):
+            if put.allowed or (put.is_target and put.id.count):
+                self._copy_whole(put, fields, chunks)
+        elif put.allowed:
+            most = put.allowed
+            if self._chains.due.puts:
+                room = self._room_beside_targets(put.outline.room_bytes)
+                most = max(0, min(most, put.id.count * room // put.outline.room_bytes))
+            reason = self._copier.copy_samples(fields, self.draw(put.id), most, self._stop_at, chunks)
+            put.kept = chunks[-1].hi if chunks else 0
+            put.copied_bytes = put.outline.room_bytes * put.kept / put.id.count
+            if put.kept < put.allowed:
+                put.reason = reason
+
+    def _copy_whole(self, put: Put, whole: Whole, chunks: list[WrittenChunk]) -> None:
+        nbytes, is_paired, keep = whole.room_bytes, bool(put.draws.span), put.allowed
+        if keep and not put.chain and not self._has_room(put, whole):
+            keep, put.reason = 0, RING_FULL
+        if not (keep or put.is_target):
+            return
+        # In the middle of a small ring, it could leave no gap for its target on either side.
+        is_last = is_paired and not put.is_target and FEW_COPIES * nbytes > self.writer.most_bytes
+        reason, done = self._copier.copy_whole(whole, keep, self._stop_at, chunks, is_last)
+        put.copied_bytes = nbytes * done
+        if not chunks:
+            put.reason = reason
+            return
+        put.kept = keep
+        if is_paired:
+            took_s = self._now() - put.began
+            self._chains.extend((put.id.kind, put.box), whole.cut, put.chain, nbytes, took_s, keep)
+
+    def _has_room(self, put: Put, whole: Whole) -> bool:
+        """For a put that no chain waits for. If it begins one, two steps must fit now, and all later."""
+        writer, nbytes = self.writer, whole.room_bytes
+        if self._chains.due.puts and not put.is_target and self._room_beside_targets(nbytes) < nbytes:
+            return False
+        if not put.draws.span:
+            return True
+        # Not this step's other kinds, or a window that is put after them would never start.
+        if self._draws.room.held + 2 * nbytes > writer.most_bytes:
+            self._reclaim()
+            if writer.extents.in_use + 2 * nbytes > writer.most_bytes:
+                return False
+        return self._chains.has_room(whole.cut, nbytes, writer.most_bytes, writer.put_slots // 2)
+
+    def _room_beside_targets(self, nbytes: int) -> int:
+        extents, owed = self.writer.extents, self._chains.due.nbytes
+        if extents.in_use + owed + nbytes > extents.capacity:
+            self._reclaim()
+        return extents.capacity - extents.in_use - owed
+
+    def _publish(self, put: Put, chunks: Sequence[WrittenChunk]) -> Receipt:
+        id, budget = put.id, self.budget
         entry = PutEntry(
-            self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-            self._stopwatch.waited_s * 1e3, put.first, odds, box,
+            id.incarnation, id.step, id.count, put.wanted, put.kept, ring.CUT_REASONS.index(put.reason),
+            put.outline.nbytes, put.known.name_at, ring.NO_SLOT, put.keep_share,
+            (budget.spent_s + budget.excused_s) * 1e3, put.began, self._stopwatch.waited_s * 1e3, id.first,
+            put.odds if put.kept else 1.0, put.box,
         )  # fmt: skip
-        published = writer.publish_put(entry, chunks)
-        writer.end()
-        was_tried = done or stop_at > began
-        budget.note_need(series, copied_s + afterwards(), done if was_tried else None, fields.nbytes)
-        return self._receipt(put, kept, wanted, cut, published)
+        for chunk in chunks:
+            self._draws.slots.taken += 1
+            self._draws.room.taken += aligned(chunk.nbytes)
+        return Receipt(
+            id.rank, id.incarnation, id.step, id.kind, id.first, id.count, put.kept, self, put.wanted,
+            put.reason, self.writer.publish_put(entry, chunks), 0, 0,
+        )  # fmt: skip
+
+    def _count(self, id: PutId, cut: Cut | None) -> Receipt:
+        """For a put that gets no slot."""
+        has_ids = id.count and cut and cut.match and cut.id_field
+        serial, tallied = self.writer.tally(id.step, id.count, ring.kind_bit(id.kind) if has_ids else 0)
+        return Receipt(
+            id.rank, id.incarnation, id.step, id.kind, id.first, id.count, 0, self, id.count, RING_FULL, None,
+            serial, tallied,
+        )  # fmt: skip
 
     def _heed_part(self, step: int, kind: Any, values: Mapping[str, Any]) -> tuple[bool, Mapping[str, Any]]:
         """Whether the put begins another attempt at the present step; and its values, without `part`."""
@@ -321,190 +427,94 @@ class Rank:
             self.writer.limit(self._share(self.writer))
             self.writer.grow(burst_bytes(self._config, self.writer.most_bytes))
 
-    def is_out_of_time(self, step: Any) -> bool:
-        """Whether this is the present step, beyond its first few puts, and without time for all the rest."""
-        budget = self.budget
-        return type(step) is int and step == self.step and budget.is_short and budget.puts >= RECLAIMING_PUTS
-
-    def _drop_late(
+    def _drop_quickly(
         self, step: int, kind: Any, values: Mapping[str, Any], layout: Sequence[int], began: float
     ) -> Receipt | None:
-        """The short way for a put that gets no time: it is checked and recorded, and nothing else.
+        """The short way, for a put that loses its draw or is late: it is checked and recorded, no more.
 
-        None if it must go the long way: to be copied, to be refused, or for the checks of a first put.
+        None if it must go the long way: to be copied, to be refused, or as its kind's first of the step.
         """
-        is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
-        if type(kind) is not str:
+        kind = DEFAULT_KIND if kind is None else kind
+        if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
             return None
-        writer, budget, earlier = self.writer, self.budget, self._earlier.get(kind) or Earlier()
-        series = f"{(number := earlier.looked_at)} {kind}"
-        cutting = self.kinds.declared.get(kind, UNDECLARED).cut
-        if not budget.is_late(series):
+        writer, budget, known = self.writer, self.budget, self.kinds.known[kind]
+        has_slots = writer.slots_for_puts >= 2
+        if draws.share == 1 and has_slots and self._spare_s(is_target=False) > 0:
             return None
-        if kind not in self.kinds.known and (cutting or is_unnamed or kind in self.kinds.misdeclared):
+        outline, box = self._outline(kind, draws, values, layout)
+        if outline is None or outline.schema != known.schema:
             return None
-        if (found := self._outline(kind, earlier, values, layout)) is None:
-            return None
-        (samples, nbytes, schema), _, box = found
-        if cutting and cutting.target_after:
-            if self._space.chains.awaits((kind, box)) and not budget.is_spent:
+        if (keep_share := writer.keep_rate * known.weight) > 1:
+            keep_share = 1.0
+        pieces = self._draws.pieces(draws, outline, keep_share)
+        is_target = draws.span and self._chains.awaits((kind, box))
+        wins = draws.share == 1 or draws.draw(step, box, budget.puts) < pieces * draws.share
+        if wins or is_target:
+            if not has_slots:
+                self._looks_left += 1
+                self._reclaim()
+            if writer.slots_for_puts >= 2 and self._spare_s(bool(is_target)) > 0:
                 return None
-            ticket, was_expected = self._ticket(series, kind, box, cutting)
-            if not was_expected and budget.has_turn(series, ticket, False) and not budget.is_spent:
-                return None
-        known = self.kinds.learn(kind, schema)
 
         writer.begin()
-        if not earlier.puts:
-            earlier.thinning = self._crowds.draw(kind, step, cutting)
-        is_left_out = self._crowds.leaves_out(earlier)
-        put = self._number(step, kind, earlier, samples, cutting, box)
-        if is_left_out:
-            return self._count(put, cutting)
-        self._look_at(kind, earlier)
-        self._space.room.pass_over(series)
-        if cutting:
-            budget.note_whole(series)
-            if cutting.target_after:
-                self._space.chains.take((kind, box), is_empty=not samples)
-        entry, wanted, cut = None, samples, Reason.RING_FULL
-        if writer.catch_up(self.incarnation, earlier.turns is None or earlier.turns.include(number)):
-            share = min(1.0, writer.keep_rate * known.weight)
-            cut = Reason.RUN_ENDED if writer.stopped else Reason.DEADLINE
-            if share < 1 and cut is Reason.DEADLINE:
-                wanted = self.draw(put).kept(share)
-            entry = writer.publish_put(PutEntry(
-                self.incarnation, step, samples, wanted, 0, ring.CUT_REASONS.index(cut), nbytes,
-                known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-                self._stopwatch.waited_s * 1e3, put.first, 1.0, box,
-            ), ())  # fmt: skip
+        id = PutId(self.rank, self.incarnation, step, kind, outline.samples, draws.samples)
+        self._draws.ask(draws, outline, keep_share, pieces)
+        self._draws.was_cut |= wins
+        if draws.span:
+            self._boxes.update((f"{box} {kind}", self._part))
+        if is_target:
+            self._chains.take((kind, box), is_empty=not id.count)
+        is_recorded = has_slots and not self._draws.is_crowded
+        if is_recorded and writer.catch_up(id.incarnation, writer.slots_for_puts > 2 * self._chains.due.puts):
+            put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
+            put.reason = Reason.DEADLINE if wins else draws.reason
+            if writer.stopped:
+                put.wanted, put.reason = id.count, Reason.RUN_ENDED
+            receipt = self._publish(put, ())
+            budget.untimed_s += UNTIMED_S
         else:
-            writer.tally(step, samples, _id_kinds(kind, cutting, samples))
-        receipt = self._receipt(put, 0, wanted, cut, entry)
-        budget.note_need(series, self.spend(), None, nbytes)
+            receipt = self._count(id, draws.cut)
+            budget.untimed_s += UNTIMED_COUNTING_S
         writer.end()
+        elapsed_s, excused_s = self._stopwatch.lap()
+        budget.spent_s += elapsed_s - excused_s
+        budget.excused_s += excused_s
+        budget.brief_s += elapsed_s - excused_s
+        budget.brief_puts += 1
+        if is_recorded or elapsed_s > BRIEF_S or not budget.brief_puts % REPORTING_PUTS:
+            self._report_time()
         return receipt
 
-    def _count_quickly(
-        self, step: int, kind: Any, values: Mapping[str, Any], layout: Sequence[int]
-    ) -> Receipt | None:
-        """The shortest way, for a put that a crowded step leaves out. None if it must go a longer one."""
-        kind = DEFAULT_KIND if kind is None else kind
-        if type(step) is not int or step != self.step or type(kind) is not str:
-            return None
-        if (earlier := self._earlier.get(kind)) is None or not self._crowds.leaves_out(earlier):
-            return None
-        if (found := self._outline(kind, earlier, values, layout)) is None:
-            return None
-        (samples, _, schema), cutting, box = found
-        if schema != self.kinds.known[kind].schema:
-            return None
-        # As `_number` and `_count`, written out: each call saved is a part in twenty of this put's time.
-        (writer := self.writer).begin()
-        serial, tallied = writer.tally(step, samples, _id_kinds(kind, cutting, samples) if cutting else 0)
-        writer.end()
-        first = earlier.samples
-        earlier.puts, earlier.samples = earlier.puts + 1, first + samples
-        if cutting and cutting.target_after:
-            self._boxes.update((f"{box} {kind}", self._part))
-        elapsed_s, excused_s = self._stopwatch.lap()
-        self._crowds.counting_s += self.budget.note_counted(elapsed_s, excused_s)
-        if elapsed_s > BRIEF_S or not earlier.puts % REPORTING_PUTS:
-            self.spend()
-        return Receipt(
-            self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None,
-            serial, tallied,
-        )  # fmt: skip
-
     def _outline(
-        self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
-    ) -> tuple[Outline, Cut | None, int] | None:
-        """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
-        cutting, origin, _, may_be_placed = self.kinds.declared.get(kind, UNDECLARED)
-        box = earlier.puts
-        if cutting:
+        self, kind: str, draws: KindDraws, values: Mapping[str, Any], layout: Sequence[int]
+    ) -> tuple[Outline | None, int]:
+        """With the put's box. None unless the put is of plain arrays, and seems right."""
+        box = draws.puts
+        if cut := draws.cut:
+            _, origin, _, may_be_placed = self.kinds.declared[kind]
             if not has_plain_origin(values) or ("origin" in values and not may_be_placed):
-                return None
-            origin, values = split_origin(cutting, origin, values)
-            box = _box(cutting, origin, earlier.puts, layout)
-            if cutting.target_after and f"{box} {kind}" in self._boxes:
-                return None
-        outline = self._outlines.of(cutting, values)
-        return (
-            None
-            if outline is None or outline.samples > MAX_COUNT - earlier.samples
-            else (outline, cutting, box)
-        )
-
-    def _ticket(self, series: str, kind: str, box: int, cut: Cut) -> tuple[Ticket, bool]:
-        """With whether the step's plan expected it."""
-        name = all_boxes(kind) if (by_id := cut.match not in ("", BY_ROW)) else f"{box} {kind}"
-        if known := self.budget.ticket(series, name):
-            return known, True
-        return Ticket(name, by_id, cut.later_steps * cut.target_after, self._seed), False
-
-    def _number(
-        self, step: int, kind: str, earlier: Earlier, samples: int, cut: Cut | None, box: int
-    ) -> PutId:
-        """Adds a put whose arguments are good to its step."""
-        put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
-        self._earlier[kind] = earlier
-        earlier.puts, earlier.samples = earlier.puts + 1, earlier.samples + samples
-        if cut and cut.target_after:
-            self._boxes.update((f"{box} {kind}", self._part))
-        return put
-
-    def _look_at(self, kind: str, earlier: Earlier) -> None:
-        if not earlier.looked_at:
-            earlier.turns = self._draw_turns(kind)
-        self._crowds.look_at(earlier)
-        self._last_puts[kind] = earlier.looked_at
-
-    def _count(self, put: PutId, cut: Cut | None) -> Receipt:
-        """Ends a put that is left out of a crowded step."""
-        writer = self.writer
-        if not self._crowds.counting_s:  # it may be the first of a new incarnation
-            writer.catch_up(self.incarnation, wants_slot=False)
-        writer.tally(put.step, put.count, _id_kinds(put.kind, cut, put.count))
-        writer.end()
-        self._crowds.counting_s += self.budget.note_counted(*self._stopwatch.lap())
-        self.spend()
-        return self._receipt(put, 0, put.count, Reason.RING_FULL)
-
-    def _receipt(
-        self, put: PutId, kept: int, wanted: int, cut: Reason, entry: PublishedEntry | None = None
-    ) -> Receipt:
-        serial, samples = self.writer.tallied if entry is None else (0, 0)
-        return Receipt(
-            put.rank, put.incarnation, put.step, put.kind, put.first, put.count, kept, self, wanted, cut,
-            entry, serial, samples,
-        )  # fmt: skip
+                return None, box
+            origin, values = split_origin(cut, origin, values)
+            box = _box(cut, origin, box, layout)
+            if cut.target_after and f"{box} {kind}" in self._boxes:
+                return None, box
+        outline = self._outlines.of(cut, values)
+        return outline if outline and outline.samples <= MAX_COUNT - draws.samples else None, box
 
     def spend(self) -> float:
         """Count the stopwatch's lap towards the present step. Returns what is not excused of it."""
         budget, (elapsed_s, excused_s) = self.budget, self._stopwatch.lap()
         budget.spent_s += elapsed_s - excused_s
         budget.excused_s += excused_s
-        watch = self._stopwatch
-        self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
+        self._report_time()
         return elapsed_s - excused_s
+
+    def _report_time(self) -> None:
+        budget, watch = self.budget, self._stopwatch
+        self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)
-
-    def _draw_turns(self, kind: str) -> Turns | None:
-        """A put takes two slots, for itself and its first chunk, and each of the two tallies takes one.
-
-        The kind gets its part of them, by how many puts of any kind are still due.
-        """
-        if (puts := self._last_puts.get(kind, 0)) < 2:
-            return None
-        if 2 * (all_puts := max(puts, self._space.room.due)) > self.writer.slots_for_puts:
-            self._space.reclaim()
-        if 2 * all_puts <= (slots := self.writer.slots_for_puts):
-            return None
-        targets = self._space.chains.due
-        return self._crowds.draw_turns(kind, puts, all_puts, (slots - 2) // 2, targets)
 
     def draw(self, put: PutId) -> Permutation:
         return Permutation(self._config.run.seed, put)
@@ -539,19 +549,6 @@ def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[
         shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)
         return shared << PLACE_BITS | earlier_puts
     return earlier_puts
-
-
-def _id_kinds(kind: str, cut: Cut | None, samples: int) -> int:
-    """What a put that is only counted adds to those of the tally."""
-    return ring.kind_bit(kind) if samples and cut and cut.match and cut.id_field else 0
-
-
-def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
-    if isinstance(fields, Fields):
-        return Need(wanted, aligned(fields.nbytes * wanted // fields.count)) if wanted else Need(0, 0)
-    if not (wanted or (is_target and fields.count)):
-        return Need(0, 0)
-    return Need(1, fields.room_bytes, fields.cut.target_after > 0)
 
 
 def checked_step(step: Any) -> int:

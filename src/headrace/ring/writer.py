@@ -62,6 +62,7 @@ class RingWriter:
         self._free_slots: list[int] = []
         self._slots_used = self._names_used = self._serial = self._releases = 0
         self._spare_slots = max(4, geometry.slots // 32)  # kept from puts, for rewinds
+        self.put_slots = geometry.slots - self._spare_slots
         self._live: list[PublishedEntry] = []
         self._recorded_incarnation = 0
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
@@ -100,7 +101,7 @@ class RingWriter:
 
     @property
     def slots_for_puts(self) -> int:
-        return self._ring.slots - self._slots_used + len(self._free_slots) - self._spare_slots
+        return self.put_slots - self._slots_used + len(self._free_slots)
 
     @property
     def _slots_left(self) -> int:

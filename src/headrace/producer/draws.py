@@ -1,0 +1,239 @@
+"""Which puts a rank copies, when it has too little time, room or slots for all.
+
+Until the deadline or a full ring has cut a put, everything is copied. From then on each kind has a *share*,
+which is fixed before its first put of a step: the part of its last step that would have fitted, or less if
+one of its last STEPS steps asked for that. A put is copied if its *draw*, from 0 to 1, falls under the share.
+So the share is a sample's true odds, wherever its put comes in the step. A large put of rows is drawn as many
+*pieces*, and keeps that part of its priorities. Targets are copied whatever they draw (chains.py).
+
+The deadline and a full ring still stop any copy. That is in nobody's odds, and the ledger reports it as bias.
+
+clients/c/src/draws.c does the same. journal/one-share.md has the measurements.
+"""
+
+import numpy as np
+from msgspec import Struct, field
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from headrace.core.stored.records import Reason
+from headrace.producer.budget import TimeBudget
+from headrace.producer.outline import Outline
+from headrace.ring.declaration import Cut
+from headrace.ring.writer import RingWriter
+
+STEPS = 8  # of a kind's own, for which a shortage is remembered
+TIME_FILL, RING_FILL = 0.8, 0.9  # the rest is for a slower step, and for a draw with many winners
+MOST_ASIDE = 63 / 64  # of a supply, for the largest piece
+LEAST_SUPPLY = 1 / 8  # is drawn for, whatever else needs it
+PIECE_BYTES = 64 << 10  # to copy less saves next to no time
+SPANS = 4  # a paired box keeps its draw for so many spans of a window. One more goes to its last targets.
+EVEN_STRETCHES = 8  # so many of a paired box's draws in a row are spread evenly
+# In 2**64ths. Draws that lie these apart come out even far sooner than independent ones, and are as fair.
+GOLDEN, SILVER, ONE = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 1 << 64
+
+
+class Need(Struct, gc=False):
+    """What a step would have taken of time, of room or of slots, had all of it been copied."""
+
+    spared: float = 0.0  # by the kinds that are the last to lose
+    others: float = 0.0
+    largest: float = 0.0  # by one piece, with its targets
+    waiting: float = 0.0  # what would then wait for targets
+
+    def add(self, kind: "KindDraws", total: float, largest: float, later_steps: int) -> None:
+        if kind.is_spared:
+            self.spared += total
+        else:
+            self.others += total
+        self.largest = max(self.largest, (total if kind.is_one_piece else largest) * (1 + later_steps))
+        self.waiting += total * later_steps
+
+    def share(self, kind: "KindDraws", supply: float, held: float, fill: float) -> float:
+        """`held` is what earlier steps would still have. The largest piece must fit whenever it wins."""
+        if not (total := self.spared + self.others):
+            return 1.0
+        steps = 1 + max(held, self.waiting) / total
+        need = steps * (self.spared if kind.is_spared else self.others)
+        if not kind.is_spared:
+            supply = max(supply - steps * self.spared, LEAST_SUPPLY * supply)
+        aside = min(self.largest, MOST_ASIDE * supply)
+        return 1.0 if need <= supply else fill * (supply - aside) / (need - aside)
+
+
+class Load(Struct, gc=False):
+    """A whole step's."""
+
+    time: Need
+    room: Need
+    slots: Need
+    puts: int
+    spare_s: float  # of the deadline, beside the puts that copied nothing
+    was_cut: bool
+
+
+class Store(Struct, gc=False):
+    """The ring's room, or its slots. They come back only as the feeder is done with them."""
+
+    held: int = 0  # as this step began
+    taken: int = 0  # by this step
+    would_hold: float = 0.0  # as this step began, had everything been copied
+
+    def end_step(self, need: Need, held_before: int, held: int) -> None:
+        """With what was held after the step's last put, and now. All comes back in like parts."""
+        total, had = need.spared + need.others, self.held + self.taken
+        self.would_hold = (self.would_hold + total) * min(1, held / had) if had else 0.0
+        if held_before < self.taken:  # some came back between the step's puts
+            need.spared *= held_before / self.taken
+            need.others *= held_before / self.taken
+        self.held, self.taken = held, 0
+
+
+# What a put leaves behind is hidden from Python's garbage collector. Thousands of objects would set off a
+# full collection within the step, and that takes as long as the simulation's own lists make it.
+class KindDraws(Struct, gc=False):
+    """A kind's share, and its puts so far in its latest step."""
+
+    cut: Cut | None
+    number: int  # among the rank's kinds
+    seed: int
+    span: int  # the steps from a sample to its last target
+    is_one_piece: bool  # all its puts of a step have one draw, as rows that are matched by id need
+    is_spared: bool = False  # it is the last to lose: only kinds like it count against its share
+    share: float = 1.0
+    reason: Reason = Reason.DEADLINE  # for what loses its draw
+    load: Load | None = None  # of the last step that it was put in
+    work_s: float = 0.0  # what a byte of `work` has lately taken
+    steps: int = 0
+    easy_steps: int = STEPS  # with a share of 1, since a shortage was last forgotten early
+    fitted: NDArray[np.float64] = field(default_factory=lambda: np.ones((2, STEPS)))  # in time; in the ring
+    puts: int = 0
+    samples: int = 0
+    nbytes: float = 0.0  # that the keep rate would have had copied
+    largest: float = 0.0  # of those, in one piece
+    slots: float = 0.0
+    work: float = 0.0  # as `nbytes`, but at least a piece for each put
+    work_done: float = 0.0
+    copying_s: float = 0.0  # what the puts took that did it
+
+    def begin_step(self) -> None:
+        self.steps += 1
+        self.easy_steps += self.share == 1
+        self.puts = self.samples = 0
+        self.nbytes = self.largest = self.slots = self.work = self.work_done = self.copying_s = 0.0
+
+    def set_share(self, in_time: float, in_ring: float) -> None:
+        """From what would fit. A shortage that has passed is forgotten at once, unless it recurs."""
+        if in_time == in_ring == 1 and self.share < 1 and self.easy_steps >= STEPS:
+            self.fitted[:], self.easy_steps = 1, 0
+        self.fitted[:, self.steps % STEPS] = in_time, in_ring
+        in_time, in_ring = map(min, self.fitted.tolist())
+        self.share, self.reason = min((in_time, Reason.DEADLINE), (in_ring, Reason.RING_FULL))
+        if self.span and self.share < 1:
+            self.share *= SPANS / (SPANS + 1)
+
+    def draw(self, step: int, box: int, place: int) -> float:
+        """From 0 to 1, for the put that follows `place` others in its step. Every draw is made here."""
+        if not self.span:
+            return (self.seed + self.steps * GOLDEN + place * SILVER) % ONE / ONE
+        name, steps = (0 if self.is_one_piece else box).to_bytes(8, "little"), SPANS * self.span
+        stretch = (step + xxh3_64_intdigest(name, self.seed) % steps) // steps  # not all end at once
+        start = xxh3_64_intdigest(name, self.seed + 1 + stretch // EVEN_STRETCHES)
+        return (start + stretch * GOLDEN + self.number * SILVER) % ONE / ONE
+
+
+class Draws:
+    def __init__(self, writer: RingWriter, budget: TimeBudget, seed: int) -> None:
+        self._writer, self._budget, self._seed = writer, budget, seed
+        self._kinds: dict[str, KindDraws] = {}
+        self.present: dict[str, KindDraws] = {}  # those that this step has had
+        self.room = Store()
+        self.slots = Store()  # the rank counts what chunks take, and entries are counted here
+        self._published = writer.published  # as this step began
+        self.was_cut = False  # whether a put of this step won its draw, and then lacked time or room
+        self.is_crowded = False  # whether slots are short. A put that loses is then only counted.
+
+    def end_step(self) -> None:
+        """Before the budget's next step. It takes back what the feeder has finished with."""
+        writer, budget, kinds = self._writer, self._budget, self.present.values()
+        copying_s, work_done = sum(kind.copying_s for kind in kinds), sum(kind.work_done for kind in kinds)
+        spare_s = max(budget.unused_s + copying_s, LEAST_SUPPLY * budget.deadline_s)
+        load = Load(Need(), Need(), Need(), budget.puts, spare_s, self.was_cut)
+        for kind in kinds:
+            if kind.work_done:
+                kind.work_s = kind.copying_s / kind.work_done
+            work_s = kind.work_s or (copying_s / work_done if work_done else 0.0)
+            later_steps = kind.cut.later_steps if kind.cut else 0
+            load.time.add(kind, kind.work * work_s, max(kind.largest, PIECE_BYTES) * work_s, 0)
+            load.room.add(kind, kind.nbytes, kind.largest, later_steps)
+            load.slots.add(kind, kind.slots, 2, later_steps)
+            kind.load = load
+        in_use, slots = writer.extents.in_use, writer.put_slots - writer.slots_for_puts
+        writer.reclaim()
+        self.slots.taken += writer.published - self._published
+        self._published = writer.published
+        self.room.end_step(load.room, in_use, writer.extents.in_use)
+        self.slots.end_step(load.slots, slots, writer.put_slots - writer.slots_for_puts)
+        self.present, self.was_cut, self.is_crowded = {}, False, False
+
+    def begin_kind(self, name: str, cut: Cut | None) -> KindDraws:
+        """For its first put of a step."""
+        if (kind := self._kinds.get(name)) is None:
+            span, has_ids = (cut.later_steps * cut.target_after, bool(cut.id_field)) if cut else (0, False)
+            kind = self._kinds[name] = KindDraws(cut, len(self._kinds), self._seed, span, has_ids)
+        kind.begin_step()
+        if load := kind.load:
+            self._budget.expected_puts = max(self._budget.expected_puts, load.puts)
+            if load.was_cut or kind.share < 1:
+                kind.set_share(*self._fitting(kind, load))
+        self.present[name] = kind
+        return kind
+
+    def _fitting(self, kind: KindDraws, load: Load) -> tuple[float, float]:
+        """The shares of that load that would now fit in time, and in the ring."""
+        of_time = 1.0  # for a lone put, which may as well try
+        if load.puts > 1 and (all_s := load.time.spared + load.time.others):
+            # Something is tried now and then, since only a copy can show that copies have become quicker.
+            least = min(1, load.time.largest / all_s) / STEPS
+            of_time = max(least, load.time.share(kind, load.spare_s, 0, TIME_FILL))
+        of_room = load.room.share(kind, self._writer.extents.capacity, self.room.would_hold, RING_FILL)
+        # A winner takes two slots, and then a third to count the losers before it.
+        of_slots = load.slots.share(kind, self._writer.put_slots, self.slots.would_hold, RING_FILL * 2 / 3)
+        self.is_crowded |= of_slots < 1
+        return of_time, min(of_room, of_slots)
+
+    def pieces(self, kind: KindDraws, outline: Outline, keep_share: float) -> int:
+        """As how many a put is drawn."""
+        if kind.cut or self.is_crowded or (nbytes := outline.nbytes * keep_share) < 2 * PIECE_BYTES:
+            return 1
+        return max(1, int(min(nbytes / PIECE_BYTES, outline.samples * keep_share)))
+
+    def may_fit(self, kind: KindDraws, outline: Outline) -> bool:
+        """Whether any share would let it. If not, it asks for nothing, and costs the other puts nothing."""
+        return not kind.cut or outline.room_bytes * (1 + kind.cut.later_steps) <= self._writer.most_bytes
+
+    def ask(self, kind: KindDraws, outline: Outline, keep_share: float, pieces: int) -> None:
+        """Adds a put to its step, whether it is copied or not."""
+        self._budget.puts += 1
+        kind.puts += 1
+        kind.samples += outline.samples
+        kind.slots += 1
+        if not (outline.samples and self.may_fit(kind, outline)):
+            return
+        # The odds that the keep rate has anything of it copied, and how much that is.
+        copied = keep_share
+        if keep_share < 1:
+            copied = min(1, keep_share * outline.samples * (1 + kind.cut.later_steps if kind.cut else 1))
+        nbytes = outline.room_bytes * (1 if kind.cut or not copied else keep_share / copied)
+        kind.slots += copied
+        kind.nbytes += copied * nbytes
+        kind.work += copied * (nbytes if nbytes > PIECE_BYTES else PIECE_BYTES)
+        if copied and nbytes > kind.largest * pieces:
+            kind.largest = nbytes / pieces
+
+    def note_copying(self, kind: KindDraws, nbytes: float, spent_s: float) -> None:
+        """A put took that long, and copied so much, if only in vain."""
+        kind.work_done += max(nbytes, PIECE_BYTES)
+        kind.copying_s += spent_s
+        if nbytes <= PIECE_BYTES:
+            self._budget.note_small_put(spent_s)
