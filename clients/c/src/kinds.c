@@ -50,24 +50,9 @@ void hr_free_kinds(Kind *kinds) {
         free((char *)kinds->declared.attributes);
         free((char *)kinds->declared.match);
         free(kinds->schema);
-        while (kinds->series_count) free(kinds->series[--kinds->series_count]);
-        free(kinds->series);
         free(kinds->boxes.places);
         free(kinds);
     }
-}
-
-headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts) {
-    if (earlier_puts < kind->series_count) return HEADRACE_OK;
-    size_t count = (size_t)earlier_puts + 1;
-    Series **list = realloc(kind->series, count * sizeof *list), *series;
-    if (list) kind->series = list;
-    if (!list || !(series = calloc(1, sizeof *series))) return hr_no_memory();
-    series->hash = XXH3_64bits_withSeed(kind->name, strlen(kind->name), count);
-    series->unit = earlier_puts && hr_is_matched_by_id(&kind->declared) ? list[0] : series;
-    series->next = kinds->series;
-    kinds->series = list[kind->series_count++] = series;
-    return HEADRACE_OK;
 }
 
 /* Where the box is, or would go. */

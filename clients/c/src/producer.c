@@ -72,7 +72,7 @@ static void disown_in_child(void) {
 static void watch_forks(void) { pthread_atfork(lock, unlock, disown_in_child); }
 
 bool hr_holds_steps_out(const headrace *out) { return out->rank.settings.held_out_share > 0; }
-double hr_deadline_s(const headrace *out) { return out->rank.budget.whole_s; }
+double hr_deadline_s(const headrace *out) { return out->rank.budget.deadline_s; }
 double hr_left_s(const headrace *out) { return hr_deadline_s(out) - out->rank.budget.spent_s; }
 void hr_note_gathering(headrace *out, Gathering gathering) { out->rank.gathering = gathering; }
 void hr_note_rest(headrace *out, bool is_at_rest) {
@@ -195,8 +195,9 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
     store(&rank->writer.ring->header.start, rank->settings.start);
     out->note = hr_new_note(&rank->settings, load(&rank->writer.ring->header.opened_ns));
-    hr_reset_chains(&rank->chains, &rank->writer);
-    rank->budget.whole_s = rank->budget.deadline_s = rank->settings.deadline_s;
+    rank->draws.seed = (uint64_t)rank->writer.incarnation;
+    rank->draws.published = rank->writer.serial;
+    rank->budget.deadline_s = rank->settings.deadline_s;
     rank->step = NO_STEP;
     return HEADRACE_OK;
 }
@@ -357,9 +358,9 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, int64_
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, part, origin, origin_axes, fields, field_count, receipt));
     const Writer *writer = &out->rank.writer;
-    int64_t puts = out->rank.crowds.looked_at;
+    int64_t puts = out->rank.budget.puts - out->rank.budget.brief_puts;
     if (new_step) out->noting_s = 0;
-    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) tell_of_put(out, puts);
+    if (!out->rank.was_brief && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) tell_of_put(out, puts);
     int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
     hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};

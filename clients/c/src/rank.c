@@ -9,22 +9,24 @@
 #include "whole.h"
 
 enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB, UNASKED_PART = 8 };
+enum { FIRST_PUTS = 8, LOOKS_A_PUT = 256, FEW_COPIES = 8 }; /* as in producer/rank.py, but looks are quicker */
 
 typedef struct {
     Kind *kind;
     int64_t earlier_puts; /* of this kind in this step */
-    int64_t number;       /* how many of those were looked at */
-    Series *series;
     int64_t part;  /* or HEADRACE_NO_PART */
     bool is_again; /* it begins another attempt at the present step */
     const int64_t *origin;
     int origin_axes;
     Fields fields;
-    Budget *budget;
-    bool is_first; /* of its step */
-    Chain chain;   /* that waits for it, as a target */
+    bool is_first;   /* of its step */
+    int64_t number;  /* of its step's budget */
+    int64_t room_bytes;
+    int64_t pieces, won; /* as how many it is drawn, and how many of those won */
+    int64_t allowed; /* the priorities that the keep rate and its draw leave */
+    bool is_target;
+    Chain chain;           /* that waited for it */
     double began, stop_at; /* by hr_own_now_s */
-    bool has_time;         /* to begin windows */
     PutEntry entry;
 } Put;
 
@@ -34,7 +36,7 @@ static headrace_status find_box(Put *put, int64_t given) {
     put->entry.box = given ? given : put->earlier_puts;
     if (!declared->target_after || hr_is_matched_by_id(declared)) return HEADRACE_OK;
     if (!given) put->entry.box = (int64_t)(XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * 8) >> 1);
-    if (!hr_has_box(put->kind, put->entry.box, put->budget->number)) return HEADRACE_OK;
+    if (!hr_has_box(put->kind, put->entry.box, put->number)) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Give each put of the kind '%s' in step %ld an `origin` of its own: that is how it finds "
                    "its target. If the step is being done again, %s.",
@@ -63,8 +65,10 @@ static headrace_status check_arrays(Rank *rank, Put *put, bool is_named, const h
     TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
     if (!is_named && !kind->schema && !hr_cut_axes(declared) && !declared->attributes)
         TRY(hr_check_unnamed(&rank->kinds, &put->fields));
-    if (hr_cut_axes(declared)) return hr_count_pieces(&put->fields, declared, &put->entry.samples);
-    return hr_count_samples(&put->fields, &put->entry.samples);
+    if (hr_cut_axes(declared)) TRY(hr_count_pieces(&put->fields, declared, &put->entry.samples));
+    else TRY(hr_count_samples(&put->fields, &put->entry.samples));
+    put->room_bytes = hr_cut_axes(declared) ? hr_whole_bytes(&put->fields, declared) : hr_aligned(put->fields.bytes);
+    return HEADRACE_OK;
 }
 
 static headrace_status check(Rank *rank, Put *put, const char *name, const headrace_field *given, int count) {
@@ -76,26 +80,30 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Correct the declaration of the kind '%s', which failed.", kind->name);
     TRY(heed_part(rank, put));
     put->is_first = put->is_again || rank->step != step;
-    put->budget = &rank->budget; /* opening counts towards the first step */
-    if (put->is_first && rank->step != NO_STEP)
-        hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.series, &rank->chains, step,
-                       (uint64_t)(rank->writer.incarnation ^ step), hr_expected_counting_s(&rank->crowds));
-    if (kind->put_in == put->budget->number) put->earlier_puts = kind->puts, put->entry.first = (int32_t)kind->samples;
-    put->number = put->earlier_puts ? kind->looked_at : 0;
-    const Series unknown = {0}, *series = &unknown;
-    if (put->number < kind->series_count) series = kind->series[put->number];
-    put->budget->spent_s += rank->gathering.spent_s;
-    put->budget->excused_s += rank->gathering.excused_s;
+    const Budget *budget = &rank->budget;
+    bool is_fresh = put->is_first && rank->step != NO_STEP; /* opening counts towards the first step */
+    put->number = budget->number + is_fresh;
+    if (kind->draws.put_in == put->number + 1) {
+        put->earlier_puts = kind->draws.asked.puts;
+        put->entry.first = (int32_t)kind->draws.asked.samples;
+    }
     put->began = rank->stopwatch.since - rank->stopwatch.excused_s;
-    put->stop_at = rank->gathering.is_late ? 0 : put->began + hr_allowance_s(put->budget, series);
-    /* Any number of puts may only be counted, so those of one outline are checked once. */
-    bool is_counted = !put->is_first && hr_is_full(&rank->crowds) && !rank->gathering.is_late;
-    uint64_t hash = is_counted ? hr_outline_hash(given, count) : 0;
+    double spare_s = (is_fresh ? budget->deadline_s : hr_spare_s(budget)) - rank->gathering.spent_s;
+    put->stop_at = rank->gathering.is_late ? 0 : put->began + spare_s;
+    /* Any number of puts may copy nothing, so those of one outline are checked once. */
+    bool is_likely_dropped = put->earlier_puts >= FIRST_PUTS && (kind->draws.now.share < 1 || spare_s <= 0 ||
+                                                                 hr_slots_for_puts(&rank->writer) < 2);
+    uint64_t hash = is_likely_dropped && !rank->gathering.is_late ? hr_outline_hash(given, count) : 0;
     Outline *outline = &kind->outlines[hash % OUTLINES];
     bool is_known = hash && outline->hash == hash;
-    if (is_known) put->entry.samples = outline->samples, put->fields.bytes = outline->bytes;
-    else TRY(check_arrays(rank, put, name, given, count));
     const headrace_declaration *declared = &kind->declared;
+    if (is_known) {
+        put->entry.samples = outline->samples;
+        put->fields.bytes = outline->bytes;
+        put->room_bytes = outline->room_bytes;
+    } else {
+        TRY(check_arrays(rank, put, name, given, count));
+    }
     if (put->origin) TRY(hr_check_origin(declared, put->origin, put->origin_axes));
     else put->origin = declared->origin;
     if (put->entry.samples > MAX_COUNT - put->entry.first)
@@ -105,13 +113,11 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     TRY(find_box(put, rank->gathering.box));
     if (!is_known && (!rank->gathering.is_late || !kind->schema))
         TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
-    if (hash) *outline = (Outline){hash, put->entry.samples, put->fields.bytes};
-    TRY(hr_add_series(&rank->kinds, kind, put->number));
-    put->series = kind->series[put->number];
+    if (hash) *outline = (Outline){hash, put->entry.samples, put->fields.bytes, put->room_bytes};
     if (!declared->target_after) return HEADRACE_OK;
-    TRY(hr_add_box(kind, put->entry.box, put->budget->number, 2 * put->earlier_puts));
+    TRY(hr_add_box(kind, put->entry.box, put->number, 2 * put->earlier_puts));
     if (put->part == HEADRACE_NO_PART) return HEADRACE_OK;
-    return hr_add_box(kind, ~put->part, put->budget->number, 2 * put->earlier_puts + 1);
+    return hr_add_box(kind, ~put->part, put->number, 2 * put->earlier_puts + 1);
 }
 
 void hr_heed_share(Rank *rank) {
@@ -122,113 +128,148 @@ void hr_heed_share(Rank *rank) {
     hr_grow(&rank->writer, is_stated ? most : MAX(MIN_CAPACITY_BYTES, most / UNASKED_PART));
 }
 
-static headrace_status move_to_step(Rank *rank, Put *put) {
-    if (put->is_first) hr_heed_share(rank);
+static headrace_status begin_step(Rank *rank, const Put *put) {
+    hr_heed_share(rank);
     if (put->is_again || put->entry.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
-        hr_reset_chains(&rank->chains, &rank->writer);
+        hr_reset_chains(&rank->chains);
     }
-    if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step, rank->writer.most_bytes);
-    rank->step_bytes = MIN(MAX_PUT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
-    if (put->is_first && rank->step != NO_STEP) rank->off_core = (OffCore){0};
+    if (rank->step != NO_STEP) {
+        hr_end_draws_step(&rank->draws, &rank->budget, &rank->writer);
+        hr_next_budget(&rank->budget);
+        rank->off_core = (OffCore){0};
+    }
     rank->step = put->entry.step;
-    if (put->budget != &rank->budget) {
-        hr_end_crowds_step(&rank->crowds, &rank->kinds, rank->budget.number,
-                           put->budget->deadline_s / put->budget->whole_s);
-        hr_adopt_budget(&rank->budget, put->budget, rank->kinds.series);
-    }
-    Kind *kind = put->kind;
-    if (!put->earlier_puts) hr_draw_thinning(kind, rank->step, (uint64_t)rank->writer.incarnation);
-    kind->put_in = rank->budget.number;
-    kind->puts = put->earlier_puts + 1;
-    kind->samples = put->entry.first + put->entry.samples;
-    kind->looked_at = put->number;
-    if ((rank->was_only_counted = hr_is_left_out(&rank->crowds, kind, put->earlier_puts))) return HEADRACE_OK;
-    if (!put->number) kind->turns = (Turns){.puts = kind->last_looked_at};
-    kind->last_looked_at = ++kind->looked_at;
+    rank->step_bytes = rank->looks_left = 0;
+    hr_begin_chains_step(&rank->chains, rank->step, rank->budget.number);
     return HEADRACE_OK;
 }
 
-static void make_room(Rank *rank, const Put *put) {
-    /* Twice what waits for a target, since the gaps between large pieces are of no use. */
-    hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.bytes);
-    hr_reclaim(&rank->writer);
-    if (!put->is_first) return;
-    hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->budget, &rank->writer);
-    hr_count_luck(rank->kinds.newest);
-    rank->passing_bytes = 0;
+static void reclaim(Rank *rank) {
+    Writer *writer = &rank->writer;
+    if (rank->budget.puts > FIRST_PUTS && rank->looks_left <= 0) return;
+    int64_t releases = writer->releases, looks = writer->live_count;
+    hr_reclaim(writer);
+    if (rank->budget.puts > FIRST_PUTS && releases != writer->releases) rank->looks_left -= looks;
 }
 
-/* Call it for every put, once slots have been reclaimed. */
-static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
-    const Writer *writer = &rank->writer;
-    Turns *turns = &put->kind->turns;
-    if (!put->number) {
-        int64_t slots = hr_slots_for_puts(writer), all_puts = MAX(turns->puts, rank->room.due + 1);
-        if (turns->puts < 2 || 2 * all_puts <= slots) turns->puts = 0;
-        if (!turns->puts) return true;
-        uint64_t seed = (uint64_t)(writer->incarnation ^ put->entry.step);
-        uint32_t *point = &put->kind->turn_point;
-        if (!*point) *point = (uint32_t)XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
-        *point += TURN_STRIDE;
-        turns->first = *point * turns->puts >> 32;
-        turns->granted = (slots - 2) / 2;
-        int64_t targets = rank->chains.due + is_target; /* this put has taken its chain */
-        if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;
-        turns->granted = (turns->granted * turns->puts + all_puts - 1) / all_puts; /* its part, by kind */
-    }
-    if (put->number >= turns->puts || (is_target && turns->spares_targets)) return true;
-    return (put->number + turns->puts - turns->first) % turns->puts < turns->granted;
+static Size size_of(const Put *put) {
+    return (Size){put->entry.samples, put->fields.bytes, put->room_bytes, put->entry.keep_share};
 }
 
-static Need need_of(const Put *put, int64_t wanted, bool is_target) {
-    const headrace_declaration *declared = &put->kind->declared;
-    if (!wanted && !(is_target && put->entry.samples)) return (Need){0};
-    if (hr_cut_axes(declared))
-        return (Need){1, MAX(put->fields.bytes, hr_whole_bytes(&put->fields, declared)), declared->target_after > 0};
-    int64_t bytes = (int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples);
-    return (Need){wanted, hr_aligned(bytes), false};
-}
-
-/* For a put that is nobody's target. The next step must fit now, and all of its chain in the end. */
-static bool may_copy(Rank *rank, const Put *put, int64_t bytes, bool allowed) {
-    const headrace_declaration *declared = &put->kind->declared;
-    if (!declared->target_after) return allowed;
-    /* Not this step's other kinds, or a window that is put after them would never start. */
-    int64_t held = rank->writer.extents.in_use - rank->passing_bytes;
-    bool fits_now = allowed && hr_has_room_for_two(&rank->writer, held, bytes);
-    return hr_admit_chain(&rank->chains, put->chain.box, declared, bytes, fits_now);
-}
-
-/* Copies the winners. Returns the share of that which there was time for. */
-static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t allowed, bool is_target) {
+/* Adds a put to its step, and makes its draw for the kind's share. */
+static void enter(Rank *rank, Put *put) {
+    Writer *writer = &rank->writer;
     PutEntry *entry = &put->entry;
-    const headrace_declaration *declared = &put->kind->declared;
-    if (!hr_cut_axes(declared)) {
-        hr_copy_samples(&rank->writer, &put->fields, permutation, entry, allowed, put->stop_at);
-        return entry->cut_reason == CUT_DEADLINE ? (double)entry->kept / (double)allowed : 1;
+    KindDraws *draws = &put->kind->draws;
+    rank->budget.spent_s += rank->gathering.spent_s;
+    rank->budget.excused_s += rank->gathering.excused_s;
+    rank->step_bytes = MIN(MAX_PUT_BYTES, rank->step_bytes + put->fields.bytes);
+    rank->looks_left += LOOKS_A_PUT;
+    /* Twice what waits for a target, since the gaps between large pieces are of no use. */
+    hr_grow(writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.held.bytes);
+    if (rank->budget.puts < FIRST_PUTS) reclaim(rank);
+    if (!put->earlier_puts) hr_begin_kind(&rank->draws, draws, &put->kind->declared, &rank->budget, writer);
+    entry->incarnation = writer->incarnation;
+    entry->bytes = put->fields.bytes;
+    entry->name_at = put->kind->name_at;
+    double keep_share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name);
+    entry->keep_share = MIN(1, keep_share);
+
+    put->won = put->pieces = hr_pieces(&rank->draws, draws, size_of(put));
+    double expected = (double)put->pieces * draws->now.share;
+    entry->odds = (float)(MIN(1, expected) * (1 - rank->gathering.late_part));
+    if (draws->now.share < 1)
+        put->won = (int64_t)(expected + 1 - hr_draw_put(&rank->draws, draws, entry->step, entry->box, rank->budget.puts));
+    rank->budget.puts++;
+    draws->asked.puts++;
+    draws->asked.samples += entry->samples;
+    draws->asked.slots++;
+    /* What was never gathered shows no need, and to keep some for it would starve the rest. */
+    if (!rank->gathering.is_late && hr_may_fit(draws, size_of(put), writer)) hr_ask(draws, size_of(put), put->pieces);
+    if (draws->span) {
+        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box}, !entry->samples);
+        bool is_awaited_whole = rank->budget.number && put->kind->awaited_whole_in == rank->budget.number;
+        put->is_target = put->chain.steps_left > 0 || is_awaited_whole;
     }
-    if (!entry->wanted && !(is_target && entry->samples)) return 1;
-    if (!is_target && !put->has_time) return 0;
-    int64_t bytes = hr_whole_bytes(&put->fields, declared);
-    if (!is_target && !may_copy(rank, put, bytes, allowed)) {
-        entry->cut_reason = CUT_RING_FULL; /* it would take the room that other kinds or the targets need */
-        return 1;
+    double spare_s = hr_spare_s(&rank->budget) - (put->is_target ? 0 : rank->chains.due.seconds);
+    put->stop_at = spare_s > 0 ? MIN(put->stop_at, put->began + spare_s) : 0;
+}
+
+/* If there is none, it is only counted. The step's targets have theirs first. */
+static bool find_slot(Rank *rank, const Put *put, bool is_copied) {
+    Writer *writer = &rank->writer;
+    bool is_crowded = rank->draws.is_crowded;
+    if (is_crowded && !is_copied) return hr_catch_up(writer, false);
+    int64_t needed = put->is_target ? 2 : 2 + (2 + is_crowded) * rank->chains.due.puts;
+    if (hr_slots_for_puts(writer) < needed + 2) reclaim(rank);
+    return hr_catch_up(writer, hr_slots_for_puts(writer) >= needed);
+}
+
+static int64_t room_beside_targets(Rank *rank, int64_t bytes) {
+    const Extents *extents = &rank->writer.extents;
+    if (extents->in_use + rank->chains.due.bytes + bytes > extents->capacity) reclaim(rank);
+    return extents->capacity - extents->in_use - rank->chains.due.bytes;
+}
+
+/* For a put that no chain waits for. If it begins one, two steps must fit now, and all later. */
+static bool has_room(Rank *rank, const Put *put) {
+    int64_t bytes = put->room_bytes, most = rank->writer.most_bytes;
+    if (rank->chains.due.puts && !put->is_target && room_beside_targets(rank, bytes) < bytes) return false;
+    if (!put->kind->draws.span) return true;
+    /* Not this step's other kinds, or a window that is put after them would never start. */
+    if (rank->draws.room.held + 2 * bytes > most) {
+        reclaim(rank);
+        if (rank->writer.extents.in_use + 2 * bytes > most) return false;
     }
-    put->series->is_whole = true;
-    int64_t keep = put->chain.ending || (is_target && !hr_may_renew(&rank->room)) ? 0 : entry->wanted;
-    if (!put->has_time) keep = 0;
-    else if (is_target && !put->chain.steps_left) keep = entry->wanted && may_copy(rank, put, bytes, allowed) ? entry->wanted : 0;
+    return hr_has_room_for_chain(&rank->chains, put->kind, bytes, most);
+}
+
+/* This and the next return the bytes that they copied, also in vain. */
+static double copy_whole(Rank *rank, Put *put) {
+    Writer *writer = &rank->writer;
+    int64_t keep = put->allowed, bytes = put->room_bytes;
+    bool is_paired = put->kind->draws.span;
+    if (keep && !put->chain.steps_left && !has_room(rank, put)) {
+        keep = 0;
+        put->entry.cut_reason = CUT_RING_FULL;
+    }
+    if (!keep && !put->is_target) return 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
-    rank->writer.takes_last = declared->target_after && !is_target && bytes > rank->writer.most_bytes / FEW_PIECES;
-    double done =
-        hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
-    rank->writer.takes_last = false;
-    if (!put->has_time) entry->cut_reason = CUT_DEADLINE;
-    put->chain.series = put->series;
-    if (rank->writer.chunk_count && declared->target_after)
-        hr_extend_chain(&rank->chains, put->chain, declared, bytes, entry->kept > 0);
-    return done;
+    writer->takes_last = is_paired && !put->is_target && bytes > writer->most_bytes / FEW_COPIES;
+    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, &put->entry, keep, put->stop_at);
+    writer->takes_last = false;
+    if (writer->chunk_count && is_paired)
+        hr_extend_chain(&rank->chains, put->chain, bytes, hr_own_now_s() - put->began, keep);
+    return done * (double)bytes;
+}
+
+static double copy_rows(Rank *rank, Put *put, const Permutation *permutation) {
+    PutEntry *entry = &put->entry;
+    int64_t most = put->allowed, lost_for = entry->cut_reason;
+    if (rank->chains.due.puts)
+        most = MIN(most, (int64_t)((__int128)entry->samples * room_beside_targets(rank, put->room_bytes) / put->room_bytes));
+    hr_copy_samples(&rank->writer, &put->fields, permutation, entry, most, put->stop_at);
+    if (entry->kept == put->allowed) entry->cut_reason = lost_for;
+    return (double)put->room_bytes * (double)entry->kept / (double)entry->samples;
+}
+
+/* As much as its draw, the time and the room allow. */
+static double copy(Rank *rank, Put *put, const Permutation *permutation, const headrace_field *given, int count) {
+    const headrace_declaration *declared = &put->kind->declared;
+    int64_t samples;
+    /* If only its outline was looked at, then they are right, but there may be no memory to list them. */
+    bool is_listed = put->fields.list ||
+                     !(hr_check_fields(&put->fields, given, count, put->stop_at) ||
+                       (hr_cut_axes(declared) ? hr_count_pieces(&put->fields, declared, &samples)
+                                              : hr_count_samples(&put->fields, &samples)));
+    if (!is_listed) {
+        put->entry.cut_reason = CUT_RING_FULL;
+        return 0;
+    }
+    double bytes = hr_cut_axes(declared) ? copy_whole(rank, put) : copy_rows(rank, put, permutation);
+    hr_finish_copying();
+    return bytes;
 }
 
 static headrace_receipt make_receipt(int64_t rank, const PutEntry *entry, const Permutation *permutation) {
@@ -257,94 +298,56 @@ static void tally(Writer *writer, const Kind *kind, headrace_receipt *receipt) {
     receipt->slot = writer->tallied.samples;
 }
 
-/* For a put that is left out of a crowded step. */
-static headrace_receipt only_count(Rank *rank, Put *put) {
-    PutEntry *entry = &put->entry;
-    if (put->is_first) make_room(rank, put);
-    hr_catch_up(&rank->writer, false);
-    entry->incarnation = rank->writer.incarnation;
-    entry->wanted = entry->samples;
-    entry->cut_reason = CUT_RING_FULL;
-    headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &(Permutation){.stride = 1});
-    tally(&rank->writer, put->kind, &receipt);
-    double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
-    hr_charge_counting(&rank->budget, own_s);
-    rank->crowds.counting_s += own_s;
-    return receipt;
+/* Spends the put's time. */
+static void charge(Rank *rank, Put *put, double copied_bytes) {
+    Budget *budget = &rank->budget;
+    double own_s = hr_lap(&rank->stopwatch, &budget->excused_s);
+    budget->spent_s += own_s;
+    if (copied_bytes) {
+        put->kind->draws.asked.work_done += MAX(copied_bytes, PIECE_BYTES);
+        put->kind->draws.asked.copying_s += own_s;
+    }
+    if ((rank->was_brief = !copied_bytes && budget->puts > FIRST_PUTS && put->earlier_puts)) {
+        budget->brief_puts++;
+        budget->brief_s += own_s;
+    }
+    put->entry.blocked_ms = (budget->spent_s + budget->excused_s) * 1e3;
+    hr_add_off_core(&rank->off_core);
+    put->entry.excused_ms = MIN(rank->off_core.waited_s, budget->excused_s) * 1e3;
 }
 
-/* For a paired put, whose time goes by its box. */
-static void find_time(Rank *rank, Put *put, bool is_target) {
-    const Kind *kind = put->kind;
-    int64_t targets = MAX(1, kind->declared.targets);
-    int64_t words[] = {hr_is_matched_by_id(&kind->declared) ? 0 : put->entry.box, rank->writer.incarnation};
-    Ticket ticket = {XXH3_64bits_withSeed(words, sizeof words, kind->series[0]->hash),
-                     MIN(kind->declared.target_after, INT64_MAX / 4 / targets) * targets,
-                     hr_is_matched_by_id(&kind->declared)};
-    put->has_time = hr_has_time(&rank->budget, put->series, ticket, rank->step, is_target);
-    if (!rank->gathering.is_late) put->stop_at = put->began + hr_allowance_s(&rank->budget, put->series);
-}
-
-/* That a put which was kept had in the draws for time, for a slot and for room. */
-static double odds_of(const Rank *rank, const Put *put) {
-    const Kind *kind = put->kind;
-    double odds = hr_odds_of_time(&rank->budget, put->series, rank->step) * (1 - rank->gathering.late_part);
-    if (kind->thinning.granted < kind->thinning.puts) odds *= (double)kind->thinning.granted / (double)kind->thinning.puts;
-    if (!kind->declared.target_after && put->number < kind->turns.puts && kind->turns.granted < kind->turns.puts)
-        odds *= (double)MAX(1, kind->turns.granted) / (double)kind->turns.puts;
-    const Luck *luck = hr_luck_of(put->kind, put->fields.bytes);
-    return hr_cut_axes(&kind->declared) ? odds * (luck->won + 1) / (luck->asked + 1) : odds;
-}
-
-static headrace_receipt carry_out(Rank *rank, Put *put) {
+static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *given, int count) {
     Writer *writer = &rank->writer;
     PutEntry *entry = &put->entry;
-    make_room(rank, put);
-    if (put->kind->declared.target_after)
-        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box}, !entry->samples);
-    bool is_target = put->chain.steps_left > 0 ||
-                     (hr_is_matched_by_id(&put->kind->declared) && hr_is_awaited_whole(&rank->chains, put->kind));
-    put->has_time = true;
-    if (put->kind->declared.target_after) find_time(rank, put, is_target);
-    entry->incarnation = writer->incarnation;
-    entry->wanted = entry->samples;
-    entry->bytes = put->fields.bytes;
-    entry->name_at = put->kind->name_at;
-    double share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name), done = 1;
-    entry->keep_share = MIN(1, share);
-    Permutation permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
-    int64_t wanted =
-        MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
-    int64_t allowed = hr_allowed_pieces(&rank->room, put->series, need_of(put, wanted, is_target), writer);
-
-    bool has_slot = hr_catch_up(writer, has_turn(rank, put, is_target));
-    const headrace_declaration *declared = &put->kind->declared;
-    /* It is refused, but having asked, it ends the turns of the chains that hold the slots. */
-    if (!has_slot && declared->target_after && wanted && !is_target)
-        hr_admit_chain(&rank->chains, (Box){put->kind, entry->box}, declared,
-                       hr_whole_bytes(&put->fields, declared), false);
-    if (!has_slot || load(&writer->ring->header.stopped)) {
-        entry->cut_reason = has_slot ? CUT_RUN_ENDED : CUT_RING_FULL;
-    } else {
-        entry->wanted = wanted;
-        done = copy(rank, put, &permutation, allowed, is_target);
+    enter(rank, put);
+    double copied_bytes = 0;
+    Permutation permutation = {.stride = 1};
+    if (put->won || put->is_target || !rank->draws.is_crowded)
+        permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
+    entry->wanted = MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
+    put->allowed = (entry->wanted * put->won + put->pieces - 1) / put->pieces;
+    bool asks = put->allowed || (put->is_target && entry->samples), is_late = !put->stop_at;
+    bool has_slot = find_slot(rank, put, asks && !is_late);
+    entry->cut_reason = asks && is_late ? CUT_DEADLINE : put->kind->draws.now.reason;
+    if (!has_slot) {
+        entry->wanted = entry->samples;
+        entry->cut_reason = CUT_RING_FULL;
+    } else if (load(&writer->ring->header.stopped)) {
+        put->allowed = 0;
+        entry->wanted = entry->samples;
+        entry->cut_reason = CUT_RUN_ENDED;
+    } else if (asks && !is_late) {
+        copied_bytes = copy(rank, put, &permutation, given, count);
     }
-    for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
-        rank->passing_bytes += writer->chunks[i].bytes;
-    hr_finish_copying();
-    Luck *luck = hr_luck_of(put->kind, put->fields.bytes);
-    if (wanted && (entry->kept || entry->cut_reason == CUT_RING_FULL) && (has_slot || (declared->target_after && !is_target)))
-        luck->asked_now++, luck->won_now += entry->kept > 0;
-    entry->odds = entry->kept ? (float)odds_of(rank, put) : 1;
-    double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
-    /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
-    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done, entry->bytes);
-    entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
-    hr_add_off_core(&rank->off_core);
-    entry->excused_ms = MIN(rank->off_core.waited_s, rank->budget.excused_s) * 1e3;
+    if (entry->kept < put->allowed && !rank->gathering.is_late && hr_may_fit(&put->kind->draws, size_of(put), writer))
+        rank->draws.was_cut = true;
+    if (!entry->kept) entry->odds = 1;
+    charge(rank, put, copied_bytes);
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &permutation);
     if (has_slot) {
+        rank->draws.slots.taken += writer->chunk_count;
+        for (int i = 0; i < writer->chunk_count; i++) rank->draws.room.taken += hr_aligned(writer->chunks[i].bytes);
         receipt.slot = hr_publish_put(writer, *entry);
         receipt.serial = writer->serial;
     } else {
@@ -360,8 +363,8 @@ headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part,
                .origin_axes = origin_axes,
                .entry = {.step = step, .put_at = hr_start(&rank->stopwatch)}};
     headrace_status status = check(rank, &put, kind, fields, field_count);
-    if (!status) status = move_to_step(rank, &put);
-    if (!status) *receipt = rank->was_only_counted ? only_count(rank, &put) : carry_out(rank, &put);
+    if (!status && put.is_first) status = begin_step(rank, &put);
+    if (!status) *receipt = carry_out(rank, &put, fields, field_count);
     else hr_forget_unused_kind(&rank->kinds);
     free(put.fields.list);
     rank->gathering = (Gathering){0};

@@ -4,10 +4,8 @@
 #include "chains.h"
 #include "gathered.h"
 #include "memory.h"
-#include "room.h"
 #include "settings.h"
 #include "stopwatch.h"
-#include "turns.h"
 
 #define NO_STEP (-1)
 
@@ -16,13 +14,12 @@ typedef struct {
     Writer writer;
     Share share;
     Kinds kinds;
-    Budget budget, next_budget;
-    Room room;
+    Budget budget;
+    Draws draws;
     Chains chains;
-    Crowds crowds;
-    bool was_only_counted; /* the latest put */
+    bool was_brief; /* the latest put copied nothing, and came after many others of its step */
     int64_t step, step_bytes;
-    int64_t passing_bytes; /* what this step has copied that waits for no target */
+    int64_t looks_left; /* that this step may spend on reclaiming */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
     OffCore off_core;    /* in the present step */
     Gathering gathering; /* for the next put */

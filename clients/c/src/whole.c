@@ -251,8 +251,10 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
     int64_t axes = hr_cut_axes(declared), bytes = hr_whole_bytes(fields, declared);
     int64_t values_at = head_bytes(fields, declared), at = values_at;
     char *chunk = hr_add_chunk(writer, 0, keep, bytes);
-    entry->cut_reason = chunk ? CUT_DEADLINE : CUT_RING_FULL;
-    if (!chunk) return 1;
+    if (!chunk) {
+        entry->cut_reason = CUT_RING_FULL;
+        return 0;
+    }
     int64_t *head = mempcpy(chunk, fields->list->given.shape, (size_t)axes * 8);
     head = mempcpy(head, origin, (size_t)axes * 8);
     for (const Field *field = fields->list; field < end; field++) {
@@ -262,6 +264,7 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
         Copier copier = {.to = chunk + at, .stop_at = stop_at};
         if (!hr_copy(&copier, field->given.data, 1, 0, &route)) {
             hr_drop_last_chunk(writer);
+            entry->cut_reason = CUT_DEADLINE;
             return (double)(copier.to - chunk - values_at) / (double)(bytes - values_at);
         }
         at += round_up(field->bytes, ALIGNMENT);
@@ -270,7 +273,6 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
     for (const Field *scalar = fields->scalars; scalar < fields->scalars + fields->scalar_count; scalar++)
         to = mempcpy(to, scalar->given.data, (size_t)scalar->item_bytes);
     entry->kept = keep;
-    if (keep < entry->wanted) entry->cut_reason = CUT_RING_FULL;
     return 1;
 }
 

@@ -22,8 +22,8 @@ headrace_status hr_check_axes(const Fields *fields, const headrace_declaration *
 /* The size of the chunk that the arrays need. */
 int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared);
 
-/* Adds one chunk for `keep` samples, or none, and fills in `kept` and `cut_reason`. Returns the share that
- * there was time for. */
+/* Adds one chunk for `keep` samples, or none, and fills in `kept` or else `cut_reason`. Returns the share of the
+ * copy that was made. */
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      const int64_t *origin, PutEntry *entry, int64_t keep, double stop_at);
 

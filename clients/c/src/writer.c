@@ -172,12 +172,10 @@ void hr_reclaim(Writer *writer) {
     int64_t releases = load(&writer->ring->header.releases);
     if (releases == writer->releases) return;
     writer->releases = releases;
-    int64_t in_use = writer->extents.in_use;
     int still_live = 0;
     for (int i = 0; i < writer->live_count; i++)
         if (!reclaim_entry(writer, writer->live[i])) writer->live[still_live++] = writer->live[i];
     writer->live_count = still_live;
-    writer->reclaimed_bytes += in_use - writer->extents.in_use;
 }
 
 int hr_slots_for_puts(const Writer *writer) { return slots_left(writer) - SPARE_SLOTS; }
@@ -212,10 +210,6 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples, int64_t id_kinds) {
         store_tally(writer, tally);
     }
     writer->tallied = (TallyMark){writer->serial + 1, load(&writer->ring->header.tally_samples)};
-}
-
-bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes) {
-    return held_bytes + 2 * bytes <= writer->most_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
 }
 
 static bool find_room(Writer *writer, int64_t bytes, int64_t *offset) {

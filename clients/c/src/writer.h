@@ -34,7 +34,6 @@ typedef struct {
     int64_t data_bytes, most_bytes; /* the second is less if its node turns out to have other rings */
     int64_t incarnation, recorded_incarnation;
     int64_t serial, releases, names_used;
-    int64_t reclaimed_bytes; /* ever */
     TallyMark tallied, counted; /* by the last put with no slot; the most that the ledger was seen to have */
     bool was_taken;             /* by any feeder */
     Unopened *unopened, *last_unopened;
@@ -69,9 +68,6 @@ int hr_slots_for_puts(const Writer *writer);
 
 /* Counts a put for which there is no slot. */
 void hr_tally(Writer *writer, int64_t step, int64_t samples, int64_t id_kinds);
-
-/* Whether two puts of this size would fit beside what is held, if the ring grew as far as it can. */
-bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes);
 
 /* Room for priorities lo..hi-1 of the coming put, or NULL. */
 char *hr_add_chunk(Writer *writer, int64_t lo, int64_t hi, int64_t bytes);
