@@ -74,7 +74,7 @@ static Odds fitting(Draws *draws, const KindDraws *kind, const Writer *writer) {
                       share_of(&load->time, kind, load->spare_s, 0, TIME_FILL));
     double of_room = share_of(&load->room, kind, (double)writer->extents.capacity, draws->room.would_hold, RING_FILL);
     double of_slots = share_of(&load->slots, kind, RING_SLOTS, draws->slots.would_hold, RING_FILL * 2 / 3);
-    draws->is_crowded |= of_slots < 1;
+    draws->is_crowded |= of_slots < 1 && hr_slots_for_puts(writer) < 3 * load->puts;
     double of_ring = MIN(of_room, of_slots);
     return of_time <= of_ring ? (Odds){of_time, CUT_DEADLINE} : (Odds){of_ring, CUT_RING_FULL};
 }

@@ -199,7 +199,7 @@ class Draws:
         of_room = load.room.share(kind, self._writer.extents.capacity, self.room.would_hold, RING_FILL)
         # A winner takes two slots, and then a third to count the losers before it.
         of_slots = load.slots.share(kind, self._writer.put_slots, self.slots.would_hold, RING_FILL * 2 / 3)
-        self.is_crowded |= of_slots < 1
+        self.is_crowded |= of_slots < 1 and self._writer.slots_for_puts < 3 * load.puts
         return of_time, min(of_room, of_slots)
 
     def pieces(self, kind: KindDraws, outline: Outline, keep_share: float) -> int:
