@@ -26,7 +26,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | The main trainer | Its lease ends with its stager, so a script's own save can be skipped (1020). That is new. | [unchecked steps](unchecked-steps.md) |
 | A faulty node's step | It still rests on that node alone if every other is lost, has left or, among three or more, is cut from it; or if a stop's deadline passes | [unchecked steps](unchecked-steps.md) |
 | Two nodes | A pause of one stops the other after a log of updates (8044). The check's R2 and R3 make no allowance for that. | [unchecked steps](unchecked-steps.md) |
-| `chance` | For a rank that is short of room it is a count, and no draw's odds (N99). One share for the three planners would end that. | [true chances](true-chances.md) |
+| `chance` | It leaves out a put that wins its draw and is then cut, as in the first step of a shortage. A light kind is thinned with a rare heavy one. | [one share](one-share.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
 | "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
@@ -63,7 +63,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [true-chances](true-chances.md), [repeated-steps](repeated-steps.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [several-runs](several-runs.md) |
+| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [repeated-steps](repeated-steps.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [several-runs](several-runs.md) |
 | Gradients | [streamed-round](streamed-round.md), [unchecked-steps](unchecked-steps.md), [physical-units](physical-units.md), [frameworks-told](frameworks-told.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |

@@ -112,11 +112,9 @@ def test_a_ring_too_small_for_the_wait_still_yields_pairs(room):
     for step in range(200):
         receipts.append(bench.put(step, "k", **state(step)))
         bench.drain()
-    for receipt, target in zip(receipts[:-21], receipts[20:], strict=False):
-        if receipt.kept and target.kept:
+    for receipt in receipts[:-21]:
+        if receipt.kept:
             assert bench.delivered(receipt) == expected(pairs(receipt.step, 20), receipt)
-        elif receipt.kept:
-            assert bench.dropped(receipt) == {"target_dropped": 32}
     assert sum(bool(bench.delivered(receipt)) for receipt in receipts[100:]) >= 10
 
 

@@ -2,7 +2,7 @@
 
 Nobody has said how large a step will be, but it is hardly larger than the rank's own memory. So that much is
 touched, within a small share of what the node has free. From its second step on, the rank gives back what it
-does not need (producer/room.py). A rank that has called `reserve` has said, and is left alone.
+does not need (producer/footprint.py). A rank that has called `reserve` has said, and is left alone.
 
 It makes huge pages, since the rank would otherwise still take a fault for each small one. Before Linux 6.1
 that is refused, and only half is gained. See journal/first-step.md.

@@ -146,7 +146,7 @@ class Rank:
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
         self.step: int | None = None
         self.kinds = Kinds(config, rank, self.writer)
-        self._draws = Draws(self.writer, self.budget, random.getrandbits(63))
+        self._draws = Draws(self.writer, self.budget, self.incarnation)
         self._chains = Chains()
         self._copier = Copier(self.writer, self._now, self._reclaim)
         self._outlines = Outlines()

@@ -56,7 +56,7 @@ class IdleGrains:
     grain is free. So a grain that is due holds nothing, however long ago its last piece was taken.
 
     `stager/stager.py` says how fast the countdowns run. A rank's ring keeps nothing for long, so it
-    needs no grains and only lowers its top: see `producer/room.py`.
+    needs no grains and only lowers its top: see `producer/footprint.py`.
     """
 
     def __init__(self) -> None:
