@@ -149,7 +149,7 @@ def test_paired_boxes_take_turns_wherever_they_come_in_the_step(room, least):
     bench, box = Bench(**room), np.zeros((64, 64))
     bench.declare("k", tile=(64, 64), target_after=3 if "data_bytes" in room else 1)
     steps = []
-    for step in range(400):
+    for step in range(1200):
         steps.append([bench.put(step, "k", origin=(64 * n, 0), x=box) for n in range(16)])
         bench.drain()
     pairs = np.array([[receipt.staged and receipt.kept for receipt in step] for step in steps[10:]]).sum(0)

@@ -68,7 +68,7 @@ Chain hr_take_chain(Chains *chains, Box box, bool is_empty) {
 bool hr_has_room_for_chain(const Chains *chains, const Kind *kind, int64_t bytes, int64_t ring_bytes) {
     int64_t steps = kind->draws.later_steps + 1;
     return bytes <= (ring_bytes - chains->held.bytes - chains->arriving.bytes) / steps &&
-           chains->held.puts + chains->arriving.puts + steps <= RING_SLOTS / 2;
+           chains->held.puts + chains->arriving.puts + steps <= (RING_SLOTS - 1) / 2; /* and a tally */
 }
 
 void hr_extend_chain(Chains *chains, Chain chain, int64_t bytes, double took_s, bool kept) {

@@ -10,7 +10,7 @@
 #define LEAST_SUPPLY 0.125
 #define GOLDEN UINT64_C(0x9E3779B97F4A7C15)
 #define SILVER UINT64_C(0x6A09E667F3BCC909)
-enum { SPANS = 4, EVEN_STRETCHES = 21 };
+enum { SPANS = 4, EVEN_STRETCHES = 8 };
 
 static void add_need(Need *need, const KindDraws *kind, double total, double largest, int64_t later_steps) {
     *(kind->is_spared ? &need->spared : &need->others) += total;

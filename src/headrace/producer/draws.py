@@ -28,7 +28,7 @@ MOST_ASIDE = 63 / 64  # of a supply, for the largest piece
 LEAST_SUPPLY = 1 / 8  # is drawn for, whatever else needs it
 PIECE_BYTES = 64 << 10  # to copy less saves next to no time
 SPANS = 4  # a paired box keeps its draw for so many spans of a window. One more goes to its last targets.
-EVEN_STRETCHES = 21  # so many of a paired box's draws in a row are spread evenly
+EVEN_STRETCHES = 8  # so many of a paired box's draws in a row are spread evenly
 # In 2**64ths. Draws that lie these apart come out even far sooner than independent ones, and are as fair.
 GOLDEN, SILVER, ONE = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 1 << 64
 

@@ -371,7 +371,8 @@ class Rank:
             self._reclaim()
             if writer.extents.in_use + 2 * nbytes > writer.most_bytes:
                 return False
-        return self._chains.has_room(whole.cut, nbytes, writer.most_bytes, writer.put_slots // 2)
+        ring_puts = (writer.put_slots - 1) // 2  # a tally may come before a target
+        return self._chains.has_room(whole.cut, nbytes, writer.most_bytes, ring_puts)
 
     def _room_beside_targets(self, nbytes: int) -> int:
         extents, owed = self.writer.extents, self._chains.due.nbytes
