@@ -29,8 +29,8 @@ REVERSALS = [
     Reversal(
         "I19",
         "a put that finds no record is `ring_full` on its receipt, as in the ledger, even after a stop",
-        fixed="put.count, Reason.RING_FULL)",
-        before="put.count, Reason.RUN_ENDED if writer.stopped else Reason.RING_FULL)",
+        fixed="0, self, samples, RING_FULL, None,",
+        before="0, self, samples, Reason.RUN_ENDED if self.writer.stopped else RING_FULL, None,",
     ),
     Reversal(
         "I18",

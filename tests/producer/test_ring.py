@@ -267,4 +267,4 @@ def test_turns_for_slots_come_round_evenly_in_c(make_world):
         world.until(
             lambda receipts=receipts: all(receipt.staged for receipt in receipts[::-1] if receipt.kept)
         )
-    assert 2 <= min(kept) <= max(kept) <= min(kept) + 2
+    assert 1 <= min(kept) <= max(kept) <= min(kept) + 2

@@ -1,7 +1,7 @@
 #include "budget.h"
 
-#define PUT_S 3e-6      /* about what a put takes that copies nothing */
-#define MOST_HELD 0.875 /* of the deadline, for the puts that are expected */
+#define PUT_S 3e-6       /* about what a put takes that copies nothing */
+#define LEAST_PART 0.125 /* of the deadline goes to copying, however many puts are expected */
 enum { MANY_UNEXPECTED = 2048, MEASURED_PUTS = 32 };
 
 void hr_next_budget(Budget *budget) {
@@ -11,7 +11,8 @@ void hr_next_budget(Budget *budget) {
 
 double hr_spare_s(const Budget *budget) {
     double to_come = (double)(budget->expected_puts - budget->puts);
-    double held_s = to_come > 0 ? MIN(to_come * (budget->put_s ? budget->put_s : PUT_S), MOST_HELD * budget->deadline_s)
-                                : MIN(1, -to_come / MANY_UNEXPECTED) * budget->deadline_s / 2;
-    return budget->deadline_s - budget->spent_s - held_s;
+    double left_s = budget->deadline_s - budget->spent_s;
+    if (to_come < 0) return left_s - MIN(1, -to_come / MANY_UNEXPECTED) * budget->deadline_s / 2;
+    double least_s = LEAST_PART * budget->deadline_s - budget->spent_s + budget->brief_s;
+    return MAX(left_s - to_come * (budget->put_s ? budget->put_s : PUT_S), least_s);
 }

@@ -13,7 +13,7 @@ GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock 
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
 UNTIMED_COUNTING_S = 2e-6  # likewise, of a put that is only counted
-MOST_HELD = 7 / 8  # of the deadline, for the puts that are expected
+LEAST_PART = 1 / 8  # of the deadline goes to copying, however many puts are expected
 MANY_UNEXPECTED = 2048  # puts. Any number may follow, so by then half the deadline is held to count them.
 MEASURED_PUTS = 32
 HELD_PUTS = 16
@@ -167,10 +167,11 @@ class TimeBudget:
     def spare_s(self) -> float:
         """What is left for copying."""
         if (to_come := self.expected_puts - self.puts) > 0:
-            held_s = min(to_come * self._put_s, MOST_HELD * self.deadline_s)
+            held_s = to_come * self._put_s
         else:
             held_s = max(-to_come * self._put_s, min(1, -to_come / MANY_UNEXPECTED) * self.deadline_s / 2)
-        return self.unused_s - held_s
+        least_s = LEAST_PART * self.deadline_s - self.spent_s + self.brief_s if to_come >= 0 else -math.inf
+        return max(self.unused_s - held_s, least_s)
 
     def note_small_put(self, spent_s: float) -> None:
         self._small_put_s += (min(spent_s, self.deadline_s / 2 / HELD_PUTS) - self._small_put_s) / 2

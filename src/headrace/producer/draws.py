@@ -218,7 +218,7 @@ class Draws:
         kind.puts += 1
         kind.samples += outline.samples
         kind.slots += 1
-        if not (outline.samples and self.may_fit(kind, outline)):
+        if not outline.samples or (kind.cut and not self.may_fit(kind, outline)):
             return
         # The odds that the keep rate has anything of it copied, and how much that is.
         copied = keep_share

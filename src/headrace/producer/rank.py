@@ -27,7 +27,7 @@ from headrace.core.stored.records import Reason
 from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
 from headrace.producer.chains import Chain, Chains
 from headrace.producer.copier import Copier
-from headrace.producer.draws import Draws, KindDraws
+from headrace.producer.draws import PIECE_BYTES, Draws, KindDraws
 from headrace.producer.gather import Fields, read_in_time
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
@@ -47,6 +47,7 @@ MOST_INSPECTED = 1 << 16  # values of a list
 # Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
 # and only as often as comes to so many looks a put. Those first few never go the short way.
 FIRST_PUTS, LOOKS_A_PUT = 8, 16
+MOST_UNEXPECTED = 5120  # puts of a step. Any more are only counted, which takes half the time of a record.
 FEW_COPIES = 8  # a ring that holds fewer is small for them
 
 
@@ -196,7 +197,11 @@ class Rank:
             self._draws.was_cut = True
         self.budget.untimed_s += UNTIMED_S
         spent_s = self.spend()  # now, so that the entry has it
-        receipt = self._publish(put, chunks) if has_slot else self._count(put.id, put.draws.cut)
+        receipt = (
+            self._publish(put, chunks)
+            if has_slot
+            else self._count(step, kind, put.id.first, fields.count, put.draws.cut)
+        )
         self.writer.end()
         spent_s += afterwards()
         if put.copied_bytes:
@@ -396,12 +401,12 @@ class Rank:
             put.reason, self.writer.publish_put(entry, chunks), 0, 0,
         )  # fmt: skip
 
-    def _count(self, id: PutId, cut: Cut | None) -> Receipt:
+    def _count(self, step: int, kind: str, first: int, samples: int, cut: Cut | None) -> Receipt:
         """For a put that gets no slot."""
-        has_ids = id.count and cut and cut.match and cut.id_field
-        serial, tallied = self.writer.tally(id.step, id.count, ring.kind_bit(id.kind) if has_ids else 0)
+        has_ids = samples and cut and cut.match and cut.id_field
+        serial, tallied = self.writer.tally(step, samples, ring.kind_bit(kind) if has_ids else 0)
         return Receipt(
-            id.rank, id.incarnation, id.step, id.kind, id.first, id.count, 0, self, id.count, RING_FULL, None,
+            self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None,
             serial, tallied,
         )  # fmt: skip
 
@@ -439,34 +444,33 @@ class Rank:
         if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
             return None
         writer, budget, known = self.writer, self.budget, self.kinds.known[kind]
-        has_slots = writer.slots_for_puts >= 2
-        if draws.share == 1 and has_slots and self._spare_s(is_target=False) > 0:
+        is_drawn = draws.share < 1
+        is_excess = not is_drawn and budget.puts > MOST_UNEXPECTED + budget.expected_puts
+        if not (is_drawn or is_excess) and self._may_copy(is_target=False):
             return None
         outline, box = self._outline(kind, draws, values, layout)
         if outline is None or outline.schema != known.schema:
             return None
         if (keep_share := writer.keep_rate * known.weight) > 1:
             keep_share = 1.0
-        pieces = self._draws.pieces(draws, outline, keep_share)
-        is_target = draws.span and self._chains.awaits((kind, box))
-        wins = draws.share == 1 or draws.draw(step, box, budget.puts) < pieces * draws.share
-        if wins or is_target:
-            if not has_slots:
-                self._looks_left += 1
-                self._reclaim()
-            if writer.slots_for_puts >= 2 and self._spare_s(bool(is_target)) > 0:
-                return None
+        pieces = self._draws.pieces(draws, outline, keep_share) if outline.nbytes > PIECE_BYTES else 1
+        is_target = bool(draws.span) and self._chains.awaits((kind, box))
+        wins = not is_drawn or draws.draw(step, box, budget.puts) < pieces * draws.share
+        if (is_target or (wins and is_drawn)) and self._may_copy(is_target):
+            return None
 
         writer.begin()
-        id = PutId(self.rank, self.incarnation, step, kind, outline.samples, draws.samples)
+        first, samples = draws.samples, outline.samples
         self._draws.ask(draws, outline, keep_share, pieces)
         self._draws.was_cut |= wins
         if draws.span:
             self._boxes.update((f"{box} {kind}", self._part))
         if is_target:
-            self._chains.take((kind, box), is_empty=not id.count)
-        is_recorded = has_slots and not self._draws.is_crowded
-        if is_recorded and writer.catch_up(id.incarnation, writer.slots_for_puts > 2 * self._chains.due.puts):
+            self._chains.take((kind, box), is_empty=not samples)
+        is_counted = is_excess or self._draws.is_crowded
+        is_recorded = not is_counted and writer.slots_for_puts >= 2 + 2 * self._chains.due.puts
+        if is_recorded and writer.catch_up(self.incarnation):
+            id = PutId(self.rank, self.incarnation, step, kind, samples, first)
             put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
             put.reason = Reason.DEADLINE if wins else draws.reason
             if writer.stopped:
@@ -474,7 +478,7 @@ class Rank:
             receipt = self._publish(put, ())
             budget.untimed_s += UNTIMED_S
         else:
-            receipt = self._count(id, draws.cut)
+            receipt = self._count(step, kind, first, samples, draws.cut)
             budget.untimed_s += UNTIMED_COUNTING_S
         writer.end()
         elapsed_s, excused_s = self._stopwatch.lap()
@@ -485,6 +489,15 @@ class Rank:
         if is_recorded or elapsed_s > BRIEF_S or not budget.brief_puts % REPORTING_PUTS:
             self._report_time()
         return receipt
+
+    def _may_copy(self, is_target: bool) -> bool:
+        """Whether there is any time, and a slot."""
+        if self._spare_s(is_target) <= 0:
+            return False
+        if self.writer.slots_for_puts < 2:
+            self._looks_left += 1
+            self._reclaim()
+        return self.writer.slots_for_puts >= 2
 
     def _outline(
         self, kind: str, draws: KindDraws, values: Mapping[str, Any], layout: Sequence[int]
