@@ -12,6 +12,6 @@
 
 **Cost.** The ring is `HEADRNG8`. Where time is short, about one copy in four of a paired kind is only a target.
 
-**What is left.** When the turn of a crowded mesh moves on, its last pairs still lose their targets.
+**Later.** When the turn of a crowded mesh moved on, its last pairs still lost their targets. [One share](../one-share.md) replaced those turns, and ended that.
 
 **Test.** `tests/producer/test_one_draw.py`, for Python and C.

@@ -3,6 +3,7 @@
 import gc
 import sys
 import threading
+from collections import Counter
 from itertools import count
 from random import Random
 
@@ -236,3 +237,13 @@ def test_a_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so(monkeypatc
         drain()
     assert len(kept) > 0.2 / quick_s and max(odds) < 0.5
     assert len(kept) < 100 or (min(kept) < 200 and max(kept) > 400)
+
+
+def test_a_kind_that_is_spared_loses_only_to_its_like():
+    (rank, drain), kept = rank_with_slots(64), Counter()
+    for step in range(20):
+        for kind in "a" * 60 + "bbb":
+            kept[kind] += bool(rank.put(step, kind, {"x": BOX}).kept and step >= 10)
+        rank._draws.present["b"].is_spared = True
+        drain()
+    assert kept["b"] == 30 and 60 < kept["a"] < 300

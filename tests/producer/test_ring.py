@@ -258,13 +258,9 @@ def test_each_of_several_feeders_that_die_within_a_chunk_is_named_for_what_it_se
 @pytest.mark.parametrize("client", ["c"])
 def test_turns_for_slots_come_round_evenly_in_c(make_world):
     """Two kinds of 4,096 puts want twice the ring's slots. In Python they would run out of time first."""
-    world = make_world("", groups=1, members=1, every_s=0.002)
-    world.feeder()
-    out, x, kept = world.producer(), np.zeros(1), np.zeros(4096)
-    for step in range(10):
+    (out, drain), x, kept = drained(make_world()), np.zeros(1), np.zeros(4096)
+    for step in range(15):
         receipts = [out.put(step, kind=kind, x=x) for kind in "ab" for _ in kept]
         kept += [receipt.kept and step > 1 for receipt in receipts[: len(kept)]]
-        world.until(
-            lambda receipts=receipts: all(receipt.staged for receipt in receipts[::-1] if receipt.kept)
-        )
-    assert 1 <= min(kept) <= max(kept) <= min(kept) + 2
+        drain()
+    assert 2 <= min(kept) <= max(kept) <= min(kept) + 2

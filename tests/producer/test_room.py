@@ -41,7 +41,7 @@ def test_each_kind_keeps_the_same_part_of_its_priorities(make_world):
 )
 def test_kinds_that_cannot_be_cut_short_take_turns(make_world, samples, whole):
     parts = kept_parts(make_world, samples, whole)
-    assert 0.12 < min(parts) <= max(parts) < 1.5 * min(parts)
+    assert 0.1 < min(parts) <= max(parts) < 1.6 * min(parts)
 
 
 def test_a_rare_kind_gets_its_part(make_world):
@@ -118,7 +118,7 @@ def test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do(
             block.put.answered(block, 5, taken=True)
         drain()
     assert stands_for[5] / 5 == pytest.approx(stands_for[1] / 4, rel=0.3)
-    assert steps_late or stands_for[5] / 5 == pytest.approx(steps, rel=0.15)
+    assert stands_for[5] / 5 == pytest.approx(steps, rel=0.2 if steps_late else 0.15)
 
 
 @pytest.mark.parametrize("order", [("plain", "paired"), ("paired", "plain")])

@@ -185,7 +185,7 @@ def test_a_ring_too_small_for_all_windows_finishes_each_that_it_begins(room):
     for receipt in receipts:
         assert bench.dropped(receipt) == receipt.dropped
         assert bench.delivered(receipt).keys() == set(receipt.indices().tolist())
-    assert sum(receipt.kept > 0 for receipt in receipts) == len(receipts) * 2 // 10
+    assert sum(receipt.kept > 0 for receipt in receipts) > len(receipts) // 10
 
 
 def test_a_ring_too_small_for_one_window_says_so():

@@ -5,7 +5,7 @@ Promise: each of a kind's puts keeps a like part of its samples, whatever their 
 What happens: a rank puts 1,800 paired boxes on a clock that counts calls, and every fourth step is slower by
 three fifths. The control keeps one pace. The first two steps, which favour their first boxes too, are left out.
 
-Cause: a step's plan (producer/order.py) goes by the step before, so a slower one runs out before its last boxes.
+Cause: a share (producer/draws.py) goes by earlier steps, so the first slow one runs out before its last boxes.
 """
 
 from random import Random
