@@ -27,7 +27,7 @@ static double share_of(const Need *need, const KindDraws *kind, double supply, d
     return own <= supply ? 1 : fill * (supply - aside) / (own - aside);
 }
 
-static void end_stores_step(Store *store, Need *need, int64_t held_before, int64_t held) {
+static void end_holdings_step(Holding *store, Need *need, int64_t held_before, int64_t held) {
     double total = need->spared + need->others, had = (double)(store->held + store->taken);
     store->would_hold = had ? (store->would_hold + total) * MIN(1, (double)held / had) : 0;
     if (held_before < store->taken) { /* some came back between the step's puts */
@@ -44,7 +44,7 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
         copying_s += kind->asked.copying_s;
         work_done += kind->asked.work_done;
     }
-    Load load = {.puts = budget->puts,
+    StepNeeds load = {.puts = budget->puts,
                  .spare_s = MAX(budget->deadline_s - budget->spent_s + copying_s, LEAST_SUPPLY * budget->deadline_s),
                  .was_cut = draws->was_cut};
     for (KindDraws *kind = draws->present; kind; kind = kind->next) {
@@ -59,15 +59,15 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
     hr_reclaim(writer);
     draws->slots.taken += writer->serial - draws->published;
     draws->published = writer->serial;
-    end_stores_step(&draws->room, &load.room, in_use, writer->extents.in_use);
-    end_stores_step(&draws->slots, &load.slots, slots, RING_SLOTS - hr_slots_for_puts(writer));
+    end_holdings_step(&draws->room, &load.room, in_use, writer->extents.in_use);
+    end_holdings_step(&draws->slots, &load.slots, slots, RING_SLOTS - hr_slots_for_puts(writer));
     for (; draws->present; draws->present = draws->present->next) draws->present->load = load;
     draws->was_cut = draws->is_crowded = false;
 }
 
 /* The share of the kind's load that would fit now, and what lacks for the rest. */
 static Odds fitting(Draws *draws, const KindDraws *kind, const Writer *writer) {
-    const Load *load = &kind->load;
+    const StepNeeds *load = &kind->load;
     double of_time = 1, all_s = load->time.spared + load->time.others;
     if (load->puts > 1 && all_s)
         of_time = MAX(MIN(1, load->time.largest / all_s) / SHARE_STEPS,

@@ -16,13 +16,13 @@ typedef struct {
     int64_t puts; /* 0 if there has been no such step */
     double spare_s;
     bool was_cut;
-} Load;
+} StepNeeds;
 
 /* The ring's room, or its slots. */
 typedef struct {
     int64_t held, taken;
     double would_hold;
-} Store;
+} Holding;
 
 typedef struct {
     double share;
@@ -43,7 +43,7 @@ typedef struct KindDraws {
     bool is_whole, is_one_piece, is_spared;
     Odds now, past[SHARE_STEPS];
     int64_t steps, easy_steps;
-    Load load;
+    StepNeeds load;
     double work_s;
     Asked asked;
 } KindDraws;
@@ -51,7 +51,7 @@ typedef struct KindDraws {
 typedef struct {
     uint64_t seed, kinds;
     KindDraws *present;
-    Store room, slots;
+    Holding room, slots;
     int64_t published; /* as this step began */
     bool was_cut, is_crowded;
 } Draws;

@@ -61,7 +61,7 @@ class Need(Struct, gc=False):
         return 1.0 if need <= supply else fill * (supply - aside) / (need - aside)
 
 
-class Load(Struct, gc=False):
+class StepNeeds(Struct, gc=False):
     """A whole step's."""
 
     time: Need
@@ -72,7 +72,7 @@ class Load(Struct, gc=False):
     was_cut: bool
 
 
-class Store(Struct, gc=False):
+class Holding(Struct, gc=False):
     """The ring's room, or its slots. They come back only as the feeder is done with them."""
 
     held: int = 0  # as this step began
@@ -102,7 +102,7 @@ class KindDraws(Struct, gc=False):
     is_spared: bool = False  # it is the last to lose: only kinds like it count against its share
     share: float = 1.0
     reason: Reason = Reason.DEADLINE  # for what loses its draw
-    load: Load | None = None  # of the last step that it was put in
+    load: StepNeeds | None = None  # of the last step that it was put in
     work_s: float = 0.0  # what a byte of `work` has lately taken
     steps: int = 0
     easy_steps: int = STEPS  # with a share of 1, since a shortage was last forgotten early
@@ -147,8 +147,8 @@ class Draws:
         self._writer, self._budget, self._seed = writer, budget, seed
         self._kinds: dict[str, KindDraws] = {}
         self.present: dict[str, KindDraws] = {}  # those that this step has had
-        self.room = Store()
-        self.slots = Store()  # the rank counts what chunks take, and entries are counted here
+        self.room = Holding()
+        self.slots = Holding()  # the rank counts what chunks take, and entries are counted here
         self._published = writer.published  # as this step began
         self.was_cut = False  # whether a put of this step won its draw, and then lacked time or room
         self.is_crowded = False  # whether slots are short. A put that loses is then only counted.
@@ -158,7 +158,7 @@ class Draws:
         writer, budget, kinds = self._writer, self._budget, self.present.values()
         copying_s, work_done = sum(kind.copying_s for kind in kinds), sum(kind.work_done for kind in kinds)
         spare_s = max(budget.unused_s + copying_s, LEAST_SUPPLY * budget.deadline_s)
-        load = Load(Need(), Need(), Need(), budget.puts, spare_s, self.was_cut)
+        load = StepNeeds(Need(), Need(), Need(), budget.puts, spare_s, self.was_cut)
         for kind in kinds:
             if kind.work_done:
                 kind.work_s = kind.copying_s / kind.work_done
@@ -189,7 +189,7 @@ class Draws:
         self.present[name] = kind
         return kind
 
-    def _fitting(self, kind: KindDraws, load: Load) -> tuple[float, float]:
+    def _fitting(self, kind: KindDraws, load: StepNeeds) -> tuple[float, float]:
         """The shares of that load that would now fit in time, and in the ring."""
         of_time = 1.0  # for a lone put, which may as well try
         if load.puts > 1 and (all_s := load.time.spared + load.time.others):

@@ -492,12 +492,12 @@ class Rank:
 
     def _may_copy(self, is_target: bool) -> bool:
         """Whether there is any time, and a slot."""
-        if self._spare_s(is_target) <= 0:
-            return False
         if self.writer.slots_for_puts < 2:
             self._looks_left += 1
             self._reclaim()
-        return self.writer.slots_for_puts >= 2
+            if self.writer.slots_for_puts < 2:
+                return False
+        return self._spare_s(is_target) > 0
 
     def _outline(
         self, kind: str, draws: KindDraws, values: Mapping[str, Any], layout: Sequence[int]
