@@ -52,6 +52,7 @@ A put that is only counted takes about 9 µs in Python, against 8 before. A firs
 
 **Wrong guesses.** Setting aside at most 3/4 of the ring for the largest array starved one of 5/6 for good, since the rows beside it took 0.2. It is now 63/64.
 The time that is held for a busy interpreter was left out of the supply, so the last kind of a step won its draws and was never copied.
+Rows that were one piece, and larger than a tiny ring, took the share to 0.001, and training stood still (the simulator's seed 75). A piece is now at most a 16th of the ring, and no share is less than lets one piece in eight win.
 Spreading 21 stretches evenly, instead of 8, made 16 paired boxes less even in one run, and was taken back.
 
 **Not built.** Pure feedback, which halves the share at a cut, needs no model, but takes many steps, and a step may last 20 s. A share that falls as the ring fills needs no memory, but drops under a light load.

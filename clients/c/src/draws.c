@@ -10,7 +10,7 @@
 #define LEAST_SUPPLY 0.125
 #define GOLDEN UINT64_C(0x9E3779B97F4A7C15)
 #define SILVER UINT64_C(0x6A09E667F3BCC909)
-enum { SPANS = 4, EVEN_STRETCHES = 8 };
+enum { SPANS = 4, EVEN_STRETCHES = 8, LEAST_PIECES = 16 };
 
 static void add_need(Need *need, const KindDraws *kind, double total, double largest, int64_t later_steps) {
     *(kind->is_spared ? &need->spared : &need->others) += total;
@@ -24,7 +24,8 @@ static double share_of(const Need *need, const KindDraws *kind, double supply, d
     double steps = 1 + MAX(held, need->waiting) / total, own = steps * (kind->is_spared ? need->spared : need->others);
     if (!kind->is_spared) supply = MAX(supply - steps * need->spared, LEAST_SUPPLY * supply);
     double aside = MIN(need->largest, MOST_ASIDE * supply);
-    return own <= supply ? 1 : fill * (supply - aside) / (own - aside);
+    if (own <= supply) return 1;
+    return MAX(fill * (supply - aside) / (own - aside), MIN(1, need->largest / own) / SHARE_STEPS);
 }
 
 static void end_holdings_step(Holding *store, Need *need, int64_t held_before, int64_t held) {
@@ -68,10 +69,7 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
 /* The share of the kind's load that would fit now, and what lacks for the rest. */
 static Odds fitting(Draws *draws, const KindDraws *kind, const Writer *writer) {
     const StepNeeds *load = &kind->load;
-    double of_time = 1, all_s = load->time.spared + load->time.others;
-    if (load->puts > 1 && all_s)
-        of_time = MAX(MIN(1, load->time.largest / all_s) / SHARE_STEPS,
-                      share_of(&load->time, kind, load->spare_s, 0, TIME_FILL));
+    double of_time = load->puts > 1 ? share_of(&load->time, kind, load->spare_s, 0, TIME_FILL) : 1;
     double of_room = share_of(&load->room, kind, (double)writer->extents.capacity, draws->room.would_hold, RING_FILL);
     double of_slots = share_of(&load->slots, kind, RING_SLOTS, draws->slots.would_hold, RING_FILL * 2 / 3);
     draws->is_crowded |= of_slots < 1 && hr_slots_for_puts(writer) < 3 * load->puts;
@@ -121,13 +119,16 @@ double hr_draw_put(const Draws *draws, const KindDraws *kind, int64_t step, int6
     return (double)(point >> 11) / 0x1p53;
 }
 
-int64_t hr_pieces(const Draws *draws, const KindDraws *kind, Size size) {
-    if (kind->is_whole || draws->is_crowded) return 1;
-    return MAX(1, (int64_t)(MIN((double)size.bytes / PIECE_BYTES, (double)size.samples) * size.keep_share));
+int64_t hr_pieces(const Draws *draws, const KindDraws *kind, Size size, const Writer *writer) {
+    double piece_bytes = (double)writer->most_bytes / LEAST_PIECES;
+    if (kind->is_whole || !piece_bytes) return 1;
+    if (!draws->is_crowded) piece_bytes = MIN(piece_bytes, PIECE_BYTES);
+    return MAX(1, (int64_t)(MIN((double)size.bytes / piece_bytes, (double)size.samples) * size.keep_share));
 }
 
 bool hr_may_fit(const KindDraws *kind, Size size, const Writer *writer) {
-    return !kind->is_whole || size.room_bytes <= writer->most_bytes / (1 + kind->later_steps);
+    if (!kind->is_whole) return size.room_bytes / MAX(1, size.samples) <= writer->most_bytes;
+    return size.room_bytes <= writer->most_bytes / (1 + kind->later_steps);
 }
 
 void hr_ask(KindDraws *kind, Size size, int64_t pieces) {

@@ -73,7 +73,7 @@ void hr_begin_kind(Draws *draws, KindDraws *kind, const headrace_declaration *de
 double hr_draw_put(const Draws *draws, const KindDraws *kind, int64_t step, int64_t box, int64_t place);
 
 /* As how many a put is drawn. */
-int64_t hr_pieces(const Draws *draws, const KindDraws *kind, Size size);
+int64_t hr_pieces(const Draws *draws, const KindDraws *kind, Size size, const Writer *writer);
 
 /* Whether any share would let it. If not, it asks for nothing, and costs the other puts nothing. */
 bool hr_may_fit(const KindDraws *kind, Size size, const Writer *writer);

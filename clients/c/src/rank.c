@@ -176,7 +176,7 @@ static void enter(Rank *rank, Put *put) {
     double keep_share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name);
     entry->keep_share = MIN(1, keep_share);
 
-    put->won = put->pieces = hr_pieces(&rank->draws, draws, size_of(put));
+    put->won = put->pieces = hr_pieces(&rank->draws, draws, size_of(put), writer);
     double expected = (double)put->pieces * draws->now.share;
     entry->odds = (float)(MIN(1, expected) * (1 - rank->gathering.late_part));
     if (draws->now.share < 1)

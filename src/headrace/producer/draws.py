@@ -27,6 +27,7 @@ TIME_FILL, RING_FILL = 0.8, 0.9  # the rest is for a slower step, and for a draw
 MOST_ASIDE = 63 / 64  # of a supply, for the largest piece
 LEAST_SUPPLY = 1 / 8  # is drawn for, whatever else needs it
 PIECE_BYTES = 64 << 10  # to copy less saves next to no time
+LEAST_PIECES = 16  # of rows, that any ring holds
 SPANS = 4  # a paired box keeps its draw for so many spans of a window. One more goes to its last targets.
 EVEN_STRETCHES = 8  # so many of a paired box's draws in a row are spread evenly
 # In 2**64ths. Draws that lie these apart come out even far sooner than independent ones, and are as fair.
@@ -58,7 +59,10 @@ class Need(Struct, gc=False):
         if not kind.is_spared:
             supply = max(supply - steps * self.spared, LEAST_SUPPLY * supply)
         aside = min(self.largest, MOST_ASIDE * supply)
-        return 1.0 if need <= supply else fill * (supply - aside) / (need - aside)
+        if need <= supply:
+            return 1.0
+        # Something is tried now and then, since only a copy can show that copies have become quicker.
+        return max(fill * (supply - aside) / (need - aside), min(1, self.largest / need) / STEPS)
 
 
 class StepNeeds(Struct, gc=False):
@@ -191,11 +195,8 @@ class Draws:
 
     def _fitting(self, kind: KindDraws, load: StepNeeds) -> tuple[float, float]:
         """The shares of that load that would now fit in time, and in the ring."""
-        of_time = 1.0  # for a lone put, which may as well try
-        if load.puts > 1 and (all_s := load.time.spared + load.time.others):
-            # Something is tried now and then, since only a copy can show that copies have become quicker.
-            least = min(1, load.time.largest / all_s) / STEPS
-            of_time = max(least, load.time.share(kind, load.spare_s, 0, TIME_FILL))
+        # A lone put may as well try.
+        of_time = load.time.share(kind, load.spare_s, 0, TIME_FILL) if load.puts > 1 else 1.0
         of_room = load.room.share(kind, self._writer.extents.capacity, self.room.would_hold, RING_FILL)
         # A winner takes two slots, and then a third to count the losers before it.
         of_slots = load.slots.share(kind, self._writer.put_slots, self.slots.would_hold, RING_FILL * 2 / 3)
@@ -204,13 +205,22 @@ class Draws:
 
     def pieces(self, kind: KindDraws, outline: Outline, keep_share: float) -> int:
         """As how many a put is drawn."""
-        if kind.cut or self.is_crowded or (nbytes := outline.nbytes * keep_share) < 2 * PIECE_BYTES:
+        nbytes, piece_bytes = outline.nbytes * keep_share, self._writer.most_bytes / LEAST_PIECES
+        if kind.cut or not piece_bytes:
             return 1
-        return max(1, int(min(nbytes / PIECE_BYTES, outline.samples * keep_share)))
+        if piece_bytes > PIECE_BYTES and not self.is_crowded:
+            piece_bytes = PIECE_BYTES
+        return (
+            1
+            if nbytes < piece_bytes
+            else max(1, int(min(nbytes / piece_bytes, outline.samples * keep_share)))
+        )
 
     def may_fit(self, kind: KindDraws, outline: Outline) -> bool:
         """Whether any share would let it. If not, it asks for nothing, and costs the other puts nothing."""
-        return not kind.cut or outline.room_bytes * (1 + kind.cut.later_steps) <= self._writer.most_bytes
+        if not kind.cut:
+            return outline.room_bytes <= self._writer.most_bytes * outline.samples
+        return outline.room_bytes * (1 + kind.cut.later_steps) <= self._writer.most_bytes
 
     def ask(self, kind: KindDraws, outline: Outline, keep_share: float, pieces: int) -> None:
         """Adds a put to its step, whether it is copied or not."""
@@ -218,7 +228,7 @@ class Draws:
         kind.puts += 1
         kind.samples += outline.samples
         kind.slots += 1
-        if not outline.samples or (kind.cut and not self.may_fit(kind, outline)):
+        if not (outline.samples and self.may_fit(kind, outline)):
             return
         # The odds that the keep rate has anything of it copied, and how much that is.
         copied = keep_share

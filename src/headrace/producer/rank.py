@@ -27,7 +27,7 @@ from headrace.core.stored.records import Reason
 from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
 from headrace.producer.chains import Chain, Chains
 from headrace.producer.copier import Copier
-from headrace.producer.draws import PIECE_BYTES, Draws, KindDraws
+from headrace.producer.draws import Draws, KindDraws
 from headrace.producer.gather import Fields, read_in_time
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
@@ -453,7 +453,7 @@ class Rank:
             return None
         if (keep_share := writer.keep_rate * known.weight) > 1:
             keep_share = 1.0
-        pieces = self._draws.pieces(draws, outline, keep_share) if outline.nbytes > PIECE_BYTES else 1
+        pieces = self._draws.pieces(draws, outline, keep_share)
         is_target = bool(draws.span) and self._chains.awaits((kind, box))
         wins = not is_drawn or draws.draw(step, box, budget.puts) < pieces * draws.share
         if (is_target or (wins and is_drawn)) and self._may_copy(is_target):
