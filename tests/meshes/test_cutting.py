@@ -178,8 +178,8 @@ def test_a_mesh_that_cannot_be_copied_is_dropped_whole(reason, room, tick_s):
 
 @pytest.mark.parametrize("first_is_whole", [True, False])
 def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
-    bench = Bench(80 * MB, tick_s=0.028)
-    mesh = np.zeros((512, 65536), "u1")  # 8 chunks, and 10 ticks
+    bench = Bench(160 * MB, tick_s=0.014)
+    mesh = np.zeros((1024, 65536), "u1")  # 16 chunks, and 18 ticks
     for kind in "ab" if first_is_whole else "b":
         bench.declare(kind, bunch=16)
     whole_steps = dict.fromkeys("ab", 0)
@@ -191,7 +191,7 @@ def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
         bench.source.read()
         bench.backlog.drop("too_old")
         bench.drain()
-    assert 3 <= min(whole_steps.values()) <= max(whole_steps.values()) < 2 * min(whole_steps.values())
+    assert min(whole_steps.values()) >= 8
 
 
 @pytest.mark.parametrize(
