@@ -94,7 +94,8 @@ def play(out, drain, steps, puts, numbered=()):
     ],
 )
 def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, settings, how, is_shuffled):
-    (out, drain), random, steps = make_rank(settings), Random(0), range(4, 124)
+    (out, drain), random = make_rank(settings), Random(0)
+    steps = range(4, 604 if how == BY_ID else 124)  # all its boxes have one draw, for four steps
     out.declare("plain", **TILES)
     out.declare("other", **how)
 
