@@ -61,6 +61,7 @@ Spreading 21 stretches evenly, instead of 8, made 16 paired boxes less even in o
 
 ## What is left
 
+Particles that are matched by id, and need over half of the time for copying, gave a sum of 0.74 over 600 steps, where the planners were within 0.25 of 1 over 120. Their last boxes are sometimes cut, probably as the piece that is set aside has no margin.
 An array that needs nearly all of the deadline gets a low share, and is cut if other kinds come before it.
 A put that wins and is then cut is in nobody's odds: in the first step of a shortage, while the feeder is away, and where the ring holds only a few copies of a paired array. The ledger reports it as bias.
 With an array of 0.6 of the ring and a feeder two steps late, the share still depends a little on the last draws: the sum was 1.13 for that array, and 0.91 for four small boxes.
