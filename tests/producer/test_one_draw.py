@@ -88,13 +88,16 @@ def play(out, drain, steps, puts, numbered=()):
 @pytest.mark.parametrize(
     ("settings", "how", "is_shuffled"),
     [
-        *(("deadline_ms = 60", how, False) for how in (TILES, PAIRS, PAIRS | {"targets": 2})),
-        ("deadline_ms = 80", BY_ID, False),  # with 60, its own step needs over half the time for copies: N99
+        *(("deadline_ms = 60", how, False) for how in (TILES, PAIRS, PAIRS | {"targets": 2}, BY_ID)),
         ("deadline_ms = 60", PAIRS, True),
         ("ring_mb = 0.06", TILES, False),
     ],
 )
-def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, settings, how, is_shuffled):
+def test_kinds_keep_like_parts_with_their_targets_and_true_chances(
+    make_rank, client, settings, how, is_shuffled
+):
+    if (client, how) == ("python", BY_ID):  # or its step would need over half the time for copying: N99
+        settings = "deadline_ms = 80"
     (out, drain), random = make_rank(settings), Random(0)
     steps = range(4, 304 if how == BY_ID else 124)  # all its boxes have one draw, for four steps
     out.declare("plain", **TILES)
