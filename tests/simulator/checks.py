@@ -58,6 +58,8 @@ class Checks:
         truth, ledger, calm = self._truth, self.ledger, self._site.scenario.calm
         if round(truth.longest_block_s, 9) > MAX_BLOCK_S:
             yield f"a step was blocked for {truth.longest_block_s:.3f} s"
+        if self._site.spanning:
+            yield from self._site.spanning.false_sentences(self.segments)
         known = {PutId(*put_id) for put_id in ledger.lots()}
         for put_id in known - truth.puts.keys():
             yield f"the ledger has {put_id}, which was never put"
@@ -142,7 +144,9 @@ class Checks:
 
     def _is_true_reason(self, put_id: PutId, reason: str, indices: np.ndarray) -> bool:
         put = self._truth.puts[put_id]
-        targets = self._site.scenario.targets or 1
+        targets, spanning = self._site.scenario.targets or 1, self._site.spanning
+        if spanning and spanning.judges(put_id, reason):
+            return spanning.is_true(put_id, reason, self._truth)
         if reason in AT_THE_RANK:
             return bool(np.isin(indices, put.receipt.indices(reason)).all())
         if reason == "no_target":

@@ -37,7 +37,7 @@ class MeshLoop(RankLoop):
                 windows = [
                     np.stack([fields["x"] for _, fields in tiles]) for tiles in zip(*kept, strict=True)
                 ]
-                earlier.columns.insert(1, _column(windows))
+                earlier.columns.insert(1, as_column(windows))
         if after := self._scenario.target_after:
             put.paired = True
             self._waiting[put_id.incarnation, put_id.step + after] = [*unfinished, (put_id, put, [])]
@@ -54,7 +54,7 @@ class MeshLoop(RankLoop):
         columns = [[fields["x"] for _, fields in kept], [np.array(position, "<i8") for position, _ in kept]]
         if "bunch" in how:
             columns.insert(0, [np.array(len(values), "<u4") for values in columns[0]])
-        return put_id, self._note(put_id, receipt, [_column(arrays) for arrays in columns]), samples
+        return put_id, self._note(put_id, receipt, [as_column(arrays) for arrays in columns]), samples
 
     def _kept(self, put_id: PutId, kept: int, samples: list[Any]) -> list[Any]:
         return [
@@ -62,5 +62,5 @@ class MeshLoop(RankLoop):
         ]
 
 
-def _column(arrays: list[Any]) -> tuple[bytes, list[int]]:
+def as_column(arrays: list[Any]) -> tuple[bytes, list[int]]:
     return b"".join(array.tobytes() for array in arrays), [0, *accumulate(array.nbytes for array in arrays)]

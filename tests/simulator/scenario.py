@@ -50,6 +50,7 @@ HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluat
 CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
+SPANNING = range(9_000_000, 9_100_000)  # as seeds of pairs or windows, with a kind that spans ranks
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
 
 
@@ -87,6 +88,7 @@ class Scenario:
     fetch_ahead_share: float = 0.0  # of the trainers
     racks: int = 0  # node-N is in rack N modulo this; with 0, none is known
     stands_for: int = 0  # if set, the grid counts as large, and is paced as if each stager were so many
+    spans: bool = False  # see spanning.py
 
     @property
     def witnesses(self) -> int:
@@ -133,6 +135,9 @@ class Scenario:
 
 
 def draw(seed: int) -> Scenario:
+    if seed in SPANNING:
+        like = draw(seed - SPANNING.start + (WINDOWS_FROM if seed % 3 == 1 else CUTTING_FROM))
+        return dataclasses.replace(like, spans=True)
     random = Random(f"scenario {seed}")
     pick = random.choice
     calm = seed % CALM_EVERY == 0

@@ -27,6 +27,7 @@ from tests.simulator.replicas import check_swap
 from tests.simulator.saved import SavedDisks
 from tests.simulator.scenario import Scenario
 from tests.simulator.simulation import Doorstep, RankLoop
+from tests.simulator.spanning import SpanningLoop, SpanningStory
 from tests.simulator.storage import Consensus, Disk, Platter, Store
 from tests.simulator.training import TrainingLoop
 from tests.simulator.truth import Truth
@@ -70,6 +71,7 @@ class Site:
             for index, platter in enumerate(self.platters):
                 platter.on_synced = partial(invariants.synced, index)
                 platter.on_noted = partial(invariants.noted, index)
+        self.spanning = SpanningStory(scenario) if scenario.spans else None
         self.posts: dict[str, Post] = {}
         self.compacted: dict[int, Segment] = {}  # by number, since the disks may no longer have them
         self.stopping = False
@@ -193,11 +195,13 @@ class Site:
         self.feeders.append(process)
         anywhere = f"{process.machine}:0"
         feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)
+        feeder.spanning.listen = partial(self.network.listen, process, anywhere)
         return feeder
 
     def _rank(self, rank: int, process: Process) -> RankLoop:
         post = self.posts[process.machine.replace("sim", "feeder")]
-        return (RankLoop if self.scenario.target_after is None else MeshLoop)(
+        loop = RankLoop if self.scenario.target_after is None else MeshLoop
+        return (partial(SpanningLoop, self.spanning) if self.spanning else loop)(
             process,
             self.scenario,
             self.truth,

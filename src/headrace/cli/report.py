@@ -123,7 +123,7 @@ def _tell_of_the_past(ledger: "headrace.Ledger", status: Mapping[str, Any], cons
         console.print(f"The last held-out loss is {last.loss:.4g}, on {scored}.")
     for phrase in describe_forgotten(status):
         console.print(f"Forgotten: {phrase}.", style="yellow")
-    for sentence in status.get("carry_over_errors", ()):
+    for sentence in (*status.get("carry_over_errors", ()), *status.get("box_errors", ())):
         console.print(sentence, style="yellow", markup=False)
 
 

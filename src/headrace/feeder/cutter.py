@@ -35,7 +35,11 @@ class Arrays:
         count = 2 * axes + sum(1 + axes + len(field.shape) for field in recipe.fields)
         words = iter(np.frombuffer(data, "<i8", count).tolist())
         self.sizes, self.origin = tuple(islice(words, axes)), tuple(islice(words, axes))
-        self.grid = recipe.cut.grid(self.sizes)
+        self.grid: tuple[int, ...]
+        if recipe.cut.domain:  # its samples are counted by whoever knows the step
+            self.grid, samples = (int(all(recipe.cut.box_sizes(self.origin, self.sizes))),), 1
+        else:
+            self.grid = recipe.cut.grid(self.sizes)
         if min(self.grid) < 1 or math.prod(self.grid) != samples or max(map(abs, self.origin)) > MAX_NUMBER:
             raise ValueError("its sizes or its origin make no sense")
         self.fields: list[tuple[Array, Bytes]] = []  # each array, and the data from its first byte on

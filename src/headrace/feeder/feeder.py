@@ -24,6 +24,7 @@ from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sightin
 from headrace.feeder.backlog import Backlog, reach
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
+from headrace.feeder.spanning import Spanning
 from headrace.feeder.uplink import FeederUplink
 from headrace.ring.endings import LastWords
 from headrace.ring.reader import RingReader
@@ -52,7 +53,7 @@ class Feeder:
     def __init__(
         self, host: Host, config: Config, name: str, on_closed: Callable[[], None], ensemble_ranks: int = 0
     ) -> None:
-        """Next, listen with `uplink` as the receiver and set its `address`.
+        """Next, listen with `uplink` as the receiver and set its `address`, and set `spanning.listen`.
 
         `on_closed` ends the feeder. If it `is_outdated` by then, start another in its place.
         """
@@ -69,6 +70,7 @@ class Feeder:
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog(host.now)
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
+        self.spanning = Spanning(host, config, self._event_buffer, self._backlog, self.wake)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
         self._sources: dict[RingSource, Callable[[], None]] = {}
         self._news: FeederAssignment | None = None
@@ -98,7 +100,8 @@ class Feeder:
 
     @property
     def holds_samples(self) -> bool:
-        return not self._sender.drained or any(s.reader.unread for s in self._sources if not s.ended)
+        is_unread = any(source.reader.unread for source in self._sources if not source.ended)
+        return is_unread or not self._sender.drained or self.spanning.holds_boxes
 
     @property
     def rings(self) -> int:
@@ -126,7 +129,7 @@ class Feeder:
     def load_in(self, source: RingSource) -> int:
         """What it has yet to send of that ring, as in Backlog."""
         self._read()
-        return self._backlog.load_in(source.reader)
+        return self._backlog.load_in(source.reader) + self.spanning.load_in(source.reader)
 
     def give_way(self, source: RingSource, put_before: float, fair_load: int, copies_bytes: float) -> None:
         """The run lags on a ring that others need, and loses its claim on so old a part of it.
@@ -138,6 +141,7 @@ class Feeder:
         if self.load_in(source) > fair_load:
             source.lagged_to = max(source.lagged_to, put_before)
             trainers = reach(self._news.trainers, self._news.feeders) if self._news else 1
+            self.spanning.drop(Reason.LAGGED, source.reader, put_before)
             if self._backlog.copy_out(put_before, source.reader, copies_bytes, trainers):
                 self._log_lag(source.reader, put_before, copies_bytes)
         self._sender.unpin(source.reader, put_before)
@@ -163,6 +167,7 @@ class Feeder:
         """Stop for good, in a process that goes on. To its ledger that is a death."""
         self.is_outdated = True
         self.uplink.stop()
+        self.spanning.close()
         self._backlog.drop(Reason.RUN_ENDED)
         self._sender.hang_up()
 
@@ -220,7 +225,7 @@ class Feeder:
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
         source = RingSource(
-            reader, self._event_buffer, self._backlog, self._config, self._host.now, self.clock
+            reader, self._event_buffer, self._backlog, self._config, self._host.now, self.clock, self.spanning
         )
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
@@ -293,6 +298,7 @@ class Feeder:
         self._heard_at = self._host.now()
         self._backlog.affordable_bytes = news.block_bytes
         self._event_buffer.confirm(news.durable.get(self.id, 0), self._host.now())
+        self.spanning.hear(news)
         for source in self._sources:
             self._steer(source)
             source.confirm()
@@ -318,6 +324,7 @@ class Feeder:
         self.take_last_rings()  # I19: after a pause, the close may be heard before a waiting ring
         for source in self._sources:
             source.sign_off()
+        self.spanning.close()
         self._backlog.drop(Reason.RUN_ENDED)
         self._sender.hang_up()
         self._event_buffer.sign_off()
@@ -336,6 +343,7 @@ class Feeder:
             if room < inf and source.holds_samples and max(now - left_at, self._backlog.stuck_s) > DRAIN_S:
                 source.reader.trim()
                 if source.reader.touched_bytes > room:
+                    self.spanning.drop(Reason.RING_FULL, source.reader)
                     self._backlog.drop(Reason.RING_FULL, ring=source.reader)
                 room -= source.holds_samples * source.reader.touched_bytes
             if not source.holds_samples:
@@ -361,6 +369,7 @@ class Feeder:
         flows = [flow for source in running for flow in source.demand.flows(now, keep_rate)]
         demand = float(sum(rate for _, rate in flows))
         self._sender.step_bytes = demand * keep_rate * step_s
+        is_sent, overdue_at = self._sender.drained and self.spanning.is_drained, now - max(OVERDUE_S, step_s)
         return FeederReport(
             self.id,
             self._name,
@@ -369,12 +378,13 @@ class Feeder:
             demand=demand,
             step_s=step_s,
             open_ranks=len(running),
-            drained=stopped and self.are_others_done() and self._sender.drained and not unread,
+            drained=stopped and self.are_others_done() and is_sent and not unread,
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),
             cycle_s=cycle_s(flows),
-            overdue_bytes=self._backlog.bytes_put_before(now - max(OVERDUE_S, step_s)),
+            overdue_bytes=self._backlog.bytes_put_before(overdue_at)
+            + self.spanning.bytes_due_before(overdue_at),
             latest_demand=float(
                 sum(
                     rate for source in running for _, rate in source.demand.flows(now, keep_rate, latest=True)
@@ -384,6 +394,8 @@ class Feeder:
             foreign_ranks=self.foreign_ranks,
             has_filed_all=self.has_filed_all,
             unanswered_s=self._sender.unanswered_s,
+            lends_at=self.spanning.address,
+            lendings=self.spanning.lendings(),
         )
 
 

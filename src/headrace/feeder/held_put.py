@@ -14,6 +14,7 @@ from headrace.core.samples import PutId, Span
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
 from headrace.feeder.cutter import Cutter
+from headrace.feeder.joiner import Joiner
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader
 
@@ -37,7 +38,7 @@ class HeldChunk:
     stored: ChunkEntry  # as it lies in the ring. `entry` is this run's share of that.
     whole: bool = False  # it has whole arrays, which windows.py frees; `entry.nbytes` is their cut size
     pins: int = 0  # blocks
-    columns: Columns | Cutter | None = None
+    columns: Columns | Cutter | Joiner | None = None
 
     @property
     def unsent_bytes(self) -> int:
@@ -85,7 +86,12 @@ class HeldPut:
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
         event_buffer.counts["holding"] += self.kept
 
-    def cut_with(self, cutter: Cutter) -> None:
+    @property
+    def priorities(self) -> range:
+        """The unsent ones of a whole put."""
+        return range(self._chunks[0].sent, self._chunks[0].entry.hi)
+
+    def cut_with(self, cutter: Cutter | Joiner) -> None:
         """For a whole put, which has one chunk."""
         self._chunks[0].columns = cutter
 
@@ -119,7 +125,7 @@ class HeldPut:
         if chunk.whole:  # cutting copies, so it should not have to be done twice
             count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
-            if isinstance(chunk.columns, Cutter):
+            if isinstance(chunk.columns, Cutter | Joiner):
                 parts = yield from chunk.columns.cut(first, first + count)
             else:
                 parts = chunk.columns.cut(first, first + count)
@@ -182,6 +188,7 @@ class HeldPut:
         if chunk.sent < chunk.entry.hi or chunk.pins:
             return
         if chunk.whole:
+            chunk.columns = None  # it may hold borrowed pieces
             self._on_read()
         else:
             self.reader.mark_freed(chunk.slot)

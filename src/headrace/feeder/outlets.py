@@ -206,6 +206,7 @@ class Outlets:
         endings = self._ended_lately()
         feeder = Feeder(host, run.config, node, on_closed, self._ensemble_ranks)
         feeder.clock, feeder.ring_memory = self._first.clock, self._first.ring_memory
+        feeder.spanning.listen = lambda receiver, limit: host.listen(f"{self._ip}:0", receiver, limit=limit)
         with suppress(OSError):  # without a port, it only relays for nobody
             feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)
         threading.Thread(target=leave_trace, name="headrace-trace", daemon=True).start()

@@ -136,6 +136,7 @@ class FeederService:
         if self._predecessor:
             self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
+        self.feeder.spanning.listen = lambda receiver, limit: host.listen(f"{ip}:0", receiver, limit=limit)
 
     def collect_rings(self) -> None:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""

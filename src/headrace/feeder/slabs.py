@@ -30,7 +30,7 @@ def cut_out(array: Array, reaches: Sequence[Reach]) -> Generator[None, None, Arr
     inside = array[tuple(slice(max(0, reach.cells.start), reach.cells.stop) for reach in reaches)]
     if inside.shape == shape and inside.flags.c_contiguous:
         return inside
-    out = yield from _resident(shape, array.dtype)
+    out = yield from resident(shape, array.dtype)
     for source, target in _boxes(array, out, reaches, axis=0):
         yield from _copy(np.broadcast_to(source, target.shape), target)
     return out
@@ -63,13 +63,13 @@ def interleave(arrays: Sequence[Array]) -> Generator[None, None, list[Array]]:
     shape = (len(first), len(arrays), *first.shape[1:])
     if len(arrays) * first.nbytes <= SLAB_BYTES:
         return [np.stack(arrays, axis=1, out=np.empty(shape, first.dtype))]
-    out = yield from _resident(shape, first.dtype)
+    out = yield from resident(shape, first.dtype)
     for number, array in enumerate(arrays):
         yield from _copy(array, out[:, number])
     return [out]
 
 
-def _resident(shape: tuple[int, ...], dtype: np.dtype[np.generic]) -> Generator[None, None, Array]:
+def resident(shape: tuple[int, ...], dtype: np.dtype[np.generic]) -> Generator[None, None, Array]:
     """Touches its pages in order, or one thin slice, such as a halo's side, would fault them all in."""
     out = np.empty(shape, dtype)
     flat = out.reshape(-1).view(np.uint8)

@@ -5,6 +5,7 @@ the feeder dies, the next one repeats the rows, which is harmless, and carries o
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -35,7 +36,9 @@ from headrace.core.stored.records import (
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
+from headrace.feeder.spanning import Spanning
 from headrace.feeder.windows import WholeCopy, Windows
+from headrace.ring import anchors
 from headrace.ring.claims import own_part, step_of
 from headrace.ring.declaration import Recipe, canonical_schema, read_recipe
 from headrace.ring.layout import (
@@ -67,7 +70,10 @@ class RingSource:
         config: Config,
         now: Callable[[], float] = lambda: 0.0,
         clock: int | None = None,
+        spanning: Spanning | None = None,
     ) -> None:
+        """Without `spanning`, the samples of a kind that has a domain are dropped as corrupt."""
+        self._spanning, self._member = spanning, config.simulation.member_of(reader.rank)
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops, self._seed = config.drops, config.run.seed
         self.demand = Demand()
@@ -78,7 +84,7 @@ class RingSource:
         self._worked_ms = LIMIT_US / 1e3  # likewise, in processor time, which matters only beyond that
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
-        self._windows = Windows(backlog, config, Holdout(config))
+        self._windows = Windows(backlog, config, Holdout(config), self._gather)
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
@@ -147,7 +153,7 @@ class RingSource:
         if reader.unread:
             return True
         if counted:  # if waiting steps have taken every slot, nothing else says that the rank has moved on
-            self._windows.skip(counted)
+            self._skip(counted)
         if not self._opened and self._incarnation > 0:
             self._open(self._incarnation)  # an inherited ring: the keeper should hear who has the rank now
         if ending or self.hung_up:
@@ -158,6 +164,8 @@ class RingSource:
             if how in ("finished", "unknown"):  # any other end may have come in the middle of a step
                 self._windows.end_step()
             self._windows.give_up()
+            if self._spanning:
+                self._spanning.leave(reader, has_finished=how == "finished")
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
                 self._close(self._incarnation, how)
@@ -280,8 +288,17 @@ class RingSource:
         self._event_buffer.write(row := RankClosed(self.reader.rank, incarnation, how))
         self.on_closed(row)
 
-    def _write_tally(self, tally: TallyEntry, serial: int) -> None:
+    def _skip(self, tally: TallyEntry) -> None:
         self._windows.skip(tally)
+        if self._spanning:
+            self._spanning.skip(self.reader, tally)
+
+    def _gather(self, first: WholeCopy) -> None:
+        assert self._spanning
+        self._spanning.gather(first)
+
+    def _write_tally(self, tally: TallyEntry, serial: int) -> None:
+        self._skip(tally)
         if (serial, tally.samples) == self._tallied:
             return
         self._event_buffer.write(Unrecorded(self.reader.rank, *tally[:4], serial))
@@ -339,14 +356,20 @@ class RingSource:
         self._windows.reach(put.incarnation, put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
+        cells = 0  # of its box, if the kind has a domain
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
             event_buffer.note_meaning(kind, recipe.schema)
+            if recipe.cut.domain:
+                cells = min(entry.nbytes // recipe.cell_bytes, math.prod(recipe.cut.domain))
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        self.demand.note(put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, weight))
+        demand = entry.nbytes
+        if recipe and recipe.cut.domain:  # its box's share, whoever has the anchors
+            demand = -(-recipe.cut_bytes(recipe.cut.domain_tiles, 0) * cells // math.prod(recipe.cut.domain))
+        self.demand.note(put.incarnation, put.step, entry.put_at, demand, (kind, weight))
         stored = dict(chunks)
         if share is None or share < entry.keep_share:  # another run wanted more
-            entry, chunks = own_part(entry, chunks, share, Permutation(self._seed, put))
+            entry, chunks = own_part(entry, chunks, share, partial(self._kept_at, put, recipe))
         self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
@@ -360,12 +383,18 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, unsent, on_gone)
+            self._take_whole(place, entry, put, recipe, cells, unsent, on_gone)
         elif unsent:
             held = HeldPut(event_buffer, reader, put, canonical_schema(schema), entry, unsent, on_gone)
             self._backlog.add(held)
         else:
             on_gone(True)
+
+    def _kept_at(self, put: PutId, recipe: Recipe | None, share: float) -> int:
+        if not (recipe and recipe.cut.domain):
+            return Permutation(self._seed, put).kept(share)
+        draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
+        return anchors.wanted_of(recipe.cut, Permutation(self._seed, put), share, draw)
 
     def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
@@ -395,11 +424,14 @@ class RingSource:
         entry: PutEntry,
         put: PutId,
         recipe: Recipe,
+        cells: int,
         unsent: list[HeldChunk],
         on_gone: Callable[[bool], None],
     ) -> None:
         reader = self.reader
         chunk = reader.chunk(entry.first_chunk, place.serial)
+        if chunk and recipe.cut.domain and reader.is_freed(entry.first_chunk):
+            chunk = None  # by an earlier feeder, so it must not be lent
         data: Bytes | Reason = reader.data(chunk) if chunk else Reason.CORRUPT
         if entry.first_chunk == NO_SLOT:
             ended = CUT_REASONS[entry.cut_reason] == Reason.RUN_ENDED
@@ -410,13 +442,17 @@ class RingSource:
                 reader.mark_freed(entry.first_chunk)
 
         copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused, on_gone)
+        held = None
         if unsent:
             held = HeldPut(
                 self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release
             )
-            self._windows.add(copy, held)
-        else:
-            self._windows.add(copy, None)
+        if recipe.cut.domain and self._spanning:
+            self._spanning.add(reader, entry, cells, copy, held)
+        elif recipe.cut.domain and held:
+            return held.drop_unsent(Reason.CORRUPT)
+        self._windows.add(copy, held)
+        if not held:
             copy.release()
             copy.finish(staged=True)
 
@@ -448,9 +484,9 @@ class RingSource:
         return unsent
 
     def _settle(self, place: Place, staged: bool = False) -> None:
-        """Call just after writing the entry's last row."""
+        """Call after writing the entry's last row. A box that was on loan ends with no row."""
         self._once_durable.append(
-            (self._event_buffer.open_batch, partial(self.reader.mark_settled, place, staged))
+            (self._event_buffer.last_batch, partial(self.reader.mark_settled, place, staged))
         )
 
 

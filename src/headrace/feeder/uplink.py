@@ -31,7 +31,7 @@ from headrace.core.messages import (
 )
 from headrace.core.messages.testimony import Testimony
 from headrace.core.stored.event_buffer import EventBuffer
-from headrace.core.transfer.relay import Children, patience_s
+from headrace.core.transfer.relay import Children, filled_in, patience_s
 
 FANOUT = 32
 SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
@@ -52,7 +52,7 @@ class FeederUplink(Receiver):
         report: Callable[[], FeederReport],
         on_news: Callable[[FeederAssignment], None],
     ) -> None:
-        """`report` is called once a heartbeat. `on_news` gets assignments that have the whole layout."""
+        """`report` is called once a heartbeat. `on_news` gets assignments that have the whole layout and atlas."""
         self._host, self._keepers, self._event_buffer = host, keepers, event_buffer
         self.address = ""  # where would-be children reach this receiver
         self._report, self._on_news = report, on_news
@@ -60,14 +60,14 @@ class FeederUplink(Receiver):
         self._relayed: dict[int, FeederReport] = {}
         self._relayed_bytes = 0
         self._parent: Link | None = None
-        self._lapsed: tuple[Link, bytes | None] | None = None  # with the last layout that came that way
+        self._lapsed: tuple[Link, FeederAssignment | None] | None = None  # with its last, filled in
         self._calls: dict[Link, tuple[int, float]] = {}  # unanswered: to which keeper, and at what `_lost_s`
         self._overdue: set[Link] = set()  # of those
         self._lost_s = 0.0  # the time that it has spent without a place in the tree, since it was last rooted
         self._is_call_due = False
         self._joined = self.rooted = self._stopped = False
         self.has_had_farewell = False  # and no assignment since
-        self._layout: bytes | None = None  # the last that the parent sent
+        self._last: FeederAssignment | None = None  # that the parent sent, filled in
         self._news: FeederAssignment | None = None
         self._every_s = FIRST_EVERY_S
         self._silent_s = self._no_news_s = 0.0
@@ -121,15 +121,15 @@ class FeederUplink(Receiver):
         elif self._lapsed and link is self._lapsed[0]:
             self._lapsed = None
 
-    def _on_late_word(self, message: Message, link: Link, layout: bytes | None) -> None:
+    def _on_late_word(self, message: Message, link: Link, last: FeederAssignment | None) -> None:
         if not isinstance(message, FeederAssignment) or self._event_buffer.writer in message.path:
             self.has_had_farewell |= isinstance(message, Farewell)
             self._drop_lapsed()
         elif not message.term or self._is_outdated(message):  # it has no place to offer yet
-            self._lapsed = link, layout if message.layout is None else message.layout
+            self._lapsed = link, filled_in(message, last)
         else:
             self._leave_parent()
-            self._parent, self._layout, self._lapsed, self._redirects = link, layout, None, 0
+            self._parent, self._last, self._lapsed, self._redirects = link, last, None, 0
             self._hear(message)
 
     def _on_answer(self, link: Link, message: Message) -> None:
@@ -152,16 +152,13 @@ class FeederUplink(Receiver):
         return self._news is not None and 0 < assignment.term < self._news.term
 
     def _hear(self, assignment: FeederAssignment) -> None:
-        if assignment.layout is not None:
-            self._layout = assignment.layout
+        self._last = assignment = filled_in(assignment, self._last)
         before = self._news
         if self._is_outdated(assignment):
             return  # from a deposed keeper, which is as good as silence
         self._end_calls()
         self._joined, self._silent_s = True, 0.0
-        assignment = replace(
-            assignment, layout=self._layout, path=[*assignment.path, self._event_buffer.writer]
-        )
+        assignment = replace(assignment, path=[*assignment.path, self._event_buffer.writer])
         self._children.broadcast(assignment)
         if not assignment.term:
             self.rooted = False
@@ -201,7 +198,7 @@ class FeederUplink(Receiver):
             self._drop_lapsed()
         if self._parent and (self._silent_s > limit_s or self._no_news_s > self._loyalty * limit_s):
             if self._joined and self._silent_s > limit_s:
-                self._lapsed, self._parent = (self._parent, self._layout), None
+                self._lapsed, self._parent = (self._parent, self._last), None
             self._start_over()
         elif not self._joined or self._silent_s > 2.5 * every_s:
             self._send_no_news()
@@ -223,7 +220,7 @@ class FeederUplink(Receiver):
     def _leave_parent(self) -> None:
         if self._parent is not None:
             self._parent.close()
-        self._parent, self._layout = None, None
+        self._parent, self._last = None, None
         self._joined = self.rooted = False
 
     def _call_later(self) -> None:

@@ -7,6 +7,7 @@ the unsettled entries in order, and makes the same windows again.
 
 A target is the later put of the same box. But a particle that is matched by its id may have moved to any box,
 so its target is all of the kind's later puts, and is complete only once the rank has left that step.
+With a `domain`, a window waits here until the rank has put its steps. spanning.py then finds their boxes.
 """
 
 from collections import defaultdict, deque
@@ -43,7 +44,8 @@ class WholeCopy:
         """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
-        self._data, self._on_unused, self._on_gone = data, on_unused, on_gone
+        self.data, self.free_data, self._on_gone = data, on_unused, on_gone
+        self.on_released: Callable[[], None] = lambda: None
         self._users = 1  # the first is the put itself
         self._staged: bool | None = None  # until `finish`
         self.targets: list[WholeCopy | WholeStep] = []  # those that have come so far
@@ -51,10 +53,10 @@ class WholeCopy:
     @cached_property
     def arrays(self) -> Arrays | Reason:
         """Ask only while it is in use: otherwise the rank may have written something else there."""
-        if isinstance(self._data, Reason):
-            return self._data
+        if isinstance(self.data, Reason):
+            return self.data
         try:
-            return Arrays(self.recipe, self.put.count, self._data)
+            return Arrays(self.recipe, self.put.count, self.data)
         except ValueError:
             return Reason.CORRUPT
 
@@ -69,9 +71,15 @@ class WholeCopy:
     def release(self) -> None:
         """The put's own samples need no more of the ring."""
         for target in self.targets:
-            target._let_go()
+            target.let_go()
         self.targets = []  # or the first step would keep all later ones alive
-        self._let_go()
+        self.let_go()
+        on_released, self.on_released = self.on_released, lambda: None
+        on_released()
+
+    def hold(self) -> None:
+        """Until `let_go`."""
+        self._users += 1
 
     def finish(self, staged: bool) -> None:
         """The last row of the put's own samples has been written."""
@@ -79,10 +87,10 @@ class WholeCopy:
         if not self._users:
             self._on_gone(staged)
 
-    def _let_go(self) -> None:
+    def let_go(self) -> None:
         self._users -= 1
         if not self._users:
-            self._on_unused()
+            self.free_data()
             if self._staged is not None:
                 self._on_gone(self._staged)
 
@@ -109,10 +117,10 @@ class WholeStep:
         ids = [put.ids for put in puts if put.ids is not None]
         return Population(ids, [[array for array, _ in put.fields] for put in puts])
 
-    def _let_go(self) -> None:
+    def let_go(self) -> None:
         self._users -= 1
         for copy in () if self._users else self.copies.values():
-            copy._let_go()
+            copy.let_go()
 
 
 class _Window(NamedTuple):
@@ -130,7 +138,11 @@ class _WaitingWindows(NamedTuple):
 class Windows:
     """One ring's."""
 
-    def __init__(self, backlog: Backlog, config: Config, holdout: Holdout) -> None:
+    def __init__(
+        self, backlog: Backlog, config: Config, holdout: Holdout, gather: Callable[[WholeCopy], None]
+    ) -> None:
+        """`gather` is given the first step of each finished window that spans ranks."""
+        self._gather_pieces = gather
         self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
@@ -158,7 +170,7 @@ class Windows:
             waiting = self._waiting[box]
             if unfinished := self._extend(waiting.popleft(), target):
                 _queue(waiting, self._step + unfinished[0].first.recipe.cut.target_after, unfinished)
-            target._let_go()
+            target.let_go()
 
     def skip(self, tally: TallyEntry) -> None:
         # The header's tally is read before the entries, which may have a later one.
@@ -221,17 +233,19 @@ class Windows:
         for window in self._waiting[box].popleft().windows:
             window.held.drop_unsent(reason)
         if target := self._arriving.pop(box, None):
-            target._let_go()
+            target.let_go()
 
     def _extend(self, chain: _WaitingWindows, target: WholeCopy | WholeStep) -> list[_Window]:
         """Gives each window its next target. Returns those that need more."""
         unfinished = []
         for window in chain.windows:
-            if reason := _why_no_target(window.first, target.counterpart(window.first)):
-                window.held.drop_unsent(reason)
-                continue
-            window.first.add_target(target)
-            if len(window.first.targets) < window.first.recipe.cut.later_steps:
+            first, cut = window.first, window.first.recipe.cut
+            if not cut.domain:
+                if reason := _why_no_target(first, target.counterpart(first)):
+                    window.held.drop_unsent(reason)
+                    continue
+                first.add_target(target)
+            if chain.target_step < first.put.step + cut.later_steps * cut.target_after:
                 unfinished.append(window)
             else:
                 window.held.put_at = target.put_at  # a window's age counts from when it was complete
@@ -241,6 +255,8 @@ class Windows:
     def _send(self, window: _Window) -> None:
         first, held = window
         cut, states = first.recipe.cut, []
+        if cut.domain:
+            return self._gather_pieces(first)
         for copy in (first, *(target.counterpart(first) for target in first.targets)):
             if isinstance(copy.arrays, Reason):
                 return held.drop_unsent(copy.arrays)

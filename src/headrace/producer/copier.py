@@ -65,6 +65,12 @@ class Copier:
             self._writer.extents.give_back(offset, nbytes)
         return Reason.DEADLINE, done
 
+    def copy_bytes(self, data: bytes, chunks: list[WrittenChunk]) -> None:
+        """Append a chunk of no priorities, if there is room."""
+        if (offset := self._take(len(data), chunks)) is not None:
+            chunks.append(WrittenChunk(0, 0, offset, len(data)))
+            self._writer.data.data[offset : offset + len(data)] = data
+
     def _take(self, nbytes: int, chunks: list[WrittenChunk], is_last: bool = False) -> int | None:
         """Room for one more chunk, if there are also slots for it and its put."""
         writer = self._writer

@@ -9,6 +9,7 @@ from msgspec import Struct
 from headrace.core.columns import Ragged, parse_schema
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, Config
 from headrace.producer.gather import SEQUENCES
+from headrace.producer.spanning import check_spanning
 from headrace.ring.declaration import Cut, Declaration
 from headrace.ring.writer import RingWriter
 
@@ -41,6 +42,8 @@ class Kinds:
             raise ValueError(f"Declare the kind {kind!r} before its first put: now only `origin` may change.")
         if declaration.cut:
             self._check_held_out(declaration.cut)
+            if declaration.cut.domain:
+                check_spanning(self._config, self._writer.last_words.start)
             self.has_ids |= declaration.cut.id_field is not None
         self.declared[kind] = declaration
         self.misdeclared.discard(kind)

@@ -238,6 +238,8 @@ class Producer:
         match: str | None = None,
         attributes: dict[str, Any] | None = None,
         whole: bool = False,
+        domain: Sequence[int] | None = None,
+        coarsen: int = 1,
     ) -> None:
         """Say how a kind's whole arrays are cut into samples.
 
@@ -270,13 +272,19 @@ class Producer:
             attributes: A dictionary that JSON can hold, such as units; allowed alone too. At most 64 KiB,
                 since it travels with every block. Ranks whose attributes differ never share a batch.
             whole: Your word that an array which has an `origin` spans each `periodic` axis.
+            domain: The whole mesh's size along each of the tile's axes. Tiles then lie on it, and may span
+                boxes and ranks: with `tile=domain`, a sample is the whole field. Every rank puts the kind at
+                each of its steps, and a step's boxes cover the domain once. `periodic` and `edge` are then
+                about the domain's edges, and ghosts are never read.
+            coarsen: With `domain`, averages cubes of this many cells a side. All other lengths still count
+                the simulation's cells, and this must divide them, and each box's origin and size.
         """
         self._stopwatch.start()
         try:
             self._rank.declare(kind, declaration.declare(
                 tile=tile, axes=axes, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
                 edge=edge, target_after=target_after, targets=targets, match=match, attributes=attributes,
-                whole=whole,
+                whole=whole, domain=domain, coarsen=coarsen,
             ))  # fmt: skip
         except BaseException:
             self._rank.kinds.note_misdeclared(kind)

@@ -25,12 +25,13 @@ from headrace.core.stored.records import Reason
 from headrace.producer.budget import BRIEF_S, Stopwatch, TimeBudget
 from headrace.producer.copier import Copier
 from headrace.producer.gather import Fields, read_in_time
-from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
+from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.order import Ticket, all_boxes
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.room import FEW_PIECES, Need
 from headrace.producer.share import burst_bytes
 from headrace.producer.space import RECLAIMING_PUTS, Space
+from headrace.producer.spanning import BoxCopier
 from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin, split_part
 from headrace.ring import layout as ring
@@ -125,6 +126,7 @@ class Rank:
         self._space = Space(self.writer, random, lambda: self.budget)
         self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
         self._copier = Copier(self.writer, self._now, self._space.reclaim)
+        self._box_copier = BoxCopier(config, rank, self.writer, self._copier)
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had, and their parts
         self._part = ""  # that of the put under way, as `_boxes` would have it
@@ -181,12 +183,16 @@ class Rank:
             read_by, ids = began + max(budget.left_s, LEAST_READING_S), cutting.id_field if cutting else None
             values, is_read = read_in_time(values, ids, lambda: self._now() >= read_by)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
+        if spans := isinstance(fields, Whole) and bool(fields.cut.domain):
+            fields.place(step, self.rank)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         box = earlier.puts
         if isinstance(fields, Whole):
             declared.check_placing(fields.origin is not origin)
             box = _box(fields.cut, fields.origin, earlier.puts, layout)
+        if spans and not fields.nbytes:
+            box = -1 - earlier.puts
         if not is_first and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
@@ -217,7 +223,7 @@ class Rank:
             self._earlier, self._boxes = {}, set()
         if not earlier.puts:
             earlier.thinning = self._crowds.draw(kind, step, cutting)
-        is_left_out = self._crowds.leaves_out(earlier)
+        is_left_out = not spans and self._crowds.leaves_out(earlier)
         put = self._number(step, kind, earlier, fields.count, cutting, box)
         target_after = cutting.target_after if cutting else 0
         self._space.prepare(step, fields.nbytes, is_first)
@@ -226,6 +232,8 @@ class Rank:
         if is_left_out:
             return self._count(put, cutting)
         self._look_at(kind, earlier)
+        if spans and isinstance(fields, Whole):
+            return self._put_box(put, fields, known, series, began, stop_at, afterwards)
         space, chains = self._space, self._space.chains
         ticket, chain, is_target, has_time = None, None, False, True
         if cutting and target_after:
@@ -298,11 +306,42 @@ class Rank:
         budget.note_need(series, copied_s + afterwards(), done if was_tried else None, fields.nbytes)
         return self._receipt(put, kept, wanted, cut, published)
 
+    def _put_box(
+        self,
+        put: PutId,
+        whole: Whole,
+        known: Known,
+        series: str,
+        began: float,
+        stop_at: float,
+        afterwards: Callable[[], float],
+    ) -> Receipt:
+        """Ends a put whose kind has a domain."""
+        writer, budget = self.writer, self.budget
+        self._box_copier.reach(put)
+        if not writer.catch_up(self.incarnation):
+            writer.tally(put.step, put.count)
+            writer.end()
+            budget.note_need(series, self.spend() + afterwards(), 1, whole.nbytes)
+            return self._receipt(put, 0, put.count, RING_FULL)
+        budget.note_whole(series)
+        box = self._box_copier.copy(put, whole, known.weight, stop_at)
+        copied_s = self.spend()
+        entry = PutEntry(
+            self.incarnation, put.step, put.count, box.wanted, box.kept, ring.CUT_REASONS.index(box.reason),
+            whole.nbytes, known.name_at, ring.NO_SLOT, box.share, (budget.spent_s + budget.excused_s) * 1e3,
+            began, self._stopwatch.waited_s * 1e3, put.first, box.cover, box.rewinds,
+        )  # fmt: skip
+        published = writer.publish_put(entry, box.chunks)
+        writer.end()
+        budget.note_need(series, copied_s + afterwards(), box.done or None, whole.nbytes)
+        return self._receipt(put, box.kept, box.wanted, box.reason, published)
+
     def _heed_part(self, step: int, kind: Any, values: Mapping[str, Any]) -> tuple[bool, Mapping[str, Any]]:
         """Whether the put begins another attempt at the present step; and its values, without `part`."""
         kind = DEFAULT_KIND if kind is None else kind
         cut = self.kinds.declared.get(kind, UNDECLARED).cut if isinstance(kind, str) else None
-        if not (cut and cut.target_after):
+        if not (cut and (cut.target_after or cut.domain)):
             return False, values
         part, values = split_part(values)
         if part is None and not cut.id_field:
@@ -423,7 +462,7 @@ class Rank:
         cutting, origin, _, may_be_placed = self.kinds.declared.get(kind, UNDECLARED)
         box = earlier.puts
         if cutting:
-            if not has_plain_origin(values) or ("origin" in values and not may_be_placed):
+            if cutting.domain or not has_plain_origin(values) or ("origin" in values and not may_be_placed):
                 return None
             origin, values = split_origin(cutting, origin, values)
             box = _box(cutting, origin, earlier.puts, layout)
@@ -450,7 +489,7 @@ class Rank:
         put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
         self._earlier[kind] = earlier
         earlier.puts, earlier.samples = earlier.puts + 1, earlier.samples + samples
-        if cut and cut.target_after:
+        if cut and (cut.target_after or cut.domain):
             self._boxes.update((f"{box} {kind}", self._part))
         return put
 
@@ -533,7 +572,7 @@ def _is_plain(value: Any) -> bool:
 
 def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[int]) -> int:
     """What a put shares with its target: its layout, and its origin or, with ids, its place in the step."""
-    if cut.target_after and not cut.id_field:
+    if (cut.target_after or cut.domain) and not cut.id_field:
         return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *origin, *layout)) >> 1
     if layout:
         shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)

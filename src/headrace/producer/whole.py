@@ -16,6 +16,7 @@ import numpy as np
 from headrace.core.columns import Array, Bytes, Ragged, as_raw
 from headrace.core.extents import aligned
 from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
+from headrace.ring.anchors import owned
 from headrace.ring.declaration import Cut, checked_origin, checked_part
 
 
@@ -38,7 +39,7 @@ class Whole:
         self.schema = _checked_schema(
             cut, *cells, *[(name, one.dtype, None) for name, one in scalars.items()]
         )
-        self.count = _count_samples(cut, sizes)
+        self.count = 0 if cut.domain else _count_samples(cut, sizes)  # see `place`
         self.nbytes = sum(array.nbytes for array in arrays.values())
 
         self._head = [*sizes, *self.origin]
@@ -56,6 +57,22 @@ class Whole:
                 self._sources.append((self.room_bytes, as_raw(array).transpose(slowest_first)))
             self.room_bytes += aligned(array.nbytes)
 
+    def place(self, step: int, rank: int) -> None:
+        """For a kind with a domain: counts the samples that the box owns, and the bytes of its own cells."""
+        arrays = self._head[: self.cut.axes]
+        try:
+            sizes = self.cut.box_sizes(self.origin, arrays)
+        except ValueError as error:
+            raise ValueError(f"Rank {rank}, step {step}: {error}") from None
+        self.nbytes = self.nbytes * math.prod(sizes) // max(1, math.prod(arrays))
+        if self.nbytes:
+            self.count = math.prod(map(len, owned(self.cut, self.origin, sizes, step)))
+
+    @property
+    def placing(self) -> bytes:
+        """The beginning of its head: the sizes and the origin."""
+        return struct.pack(f"<{2 * self.cut.axes}q", *self._head[: 2 * self.cut.axes])
+
     def check_axes(self) -> None:
         """Raises ValueError if the user did not say which axes to tile, and the first look like channels.
 
@@ -63,7 +80,7 @@ class Whole:
         along its last. An array with no components leaves no doubt, nor does a tile that is one cell thick.
         """
         tile, shapes = self.cut.tile, list(self._shapes.values())
-        if not tile or tile[0] == 1 or self.cut.along:
+        if not tile or tile[0] == 1 or self.cut.along or self.cut.domain:
             return
         if any(len(s) == len(tile) or s[0] >= s[-1] for s in shapes):
             return

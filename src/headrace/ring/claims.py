@@ -17,7 +17,6 @@ from itertools import zip_longest
 from math import inf, nextafter
 
 from headrace.core.errors import HeadraceError
-from headrace.core.samples import Permutation
 from headrace.core.stored.records import Reason
 from headrace.ring import layout as ring
 from headrace.ring.layout import AttachedMarks, ChunkEntry, Entry, PutEntry, RelayedEntry, Ring, TallyEntry
@@ -271,14 +270,14 @@ def step_of(entry: Entry) -> tuple[int, int] | None:
 
 
 def own_part(
-    put: PutEntry, chunks: Chunks, share: float | None, draw: Permutation
+    put: PutEntry, chunks: Chunks, share: float | None, kept_at: Callable[[float], int]
 ) -> tuple[PutEntry, Chunks]:
     """The put as the rank would have published it for a run with that share, or for one that has stopped."""
     if share is None:
         return put._replace(
             wanted=put.samples, kept=0, cut_reason=ring.CUT_REASONS.index(Reason.RUN_ENDED)
         ), []
-    wanted = min(put.wanted, draw.kept(share))
+    wanted = min(put.wanted, kept_at(share))
     kept = min(put.kept, wanted)
     own = [
         (slot, c if c.hi <= kept else c._replace(hi=kept, nbytes=c.nbytes * (kept - c.lo) // (c.hi - c.lo)))

@@ -30,6 +30,7 @@ MAX_AXES = 8
 MAX_TARGETS = 256
 MAX_DIMENSIONS = 31  # of an array that is cut: NumPy must have one more for the samples
 MAX_SAMPLE_BYTES = 1 << 30
+MAX_DOMAIN_CELLS = 1 << 56
 MAX_CUT_BYTES = 1 << 51  # of a put, as it is counted: a whole ring of them must add up within 64 bits
 MAX_ATTRIBUTES_BYTES = 64 << 10
 # With ids, so many low bits of a put's box are its place in the step. It shares the rest with its targets.
@@ -54,6 +55,8 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     targets: int = 0  # of a window. With 0, a pair: it has one target too, but no axis to count them.
     match: str = ""
     along: tuple[int, ...] = ()  # which of an array's axes the tile's are, if the user said so
+    domain: tuple[int, ...] = ()  # its cells along each axis, if tiles lie on it and may span ranks
+    coarsen: int = 1
 
     def __post_init__(self) -> None:
         if self.tile and self.bunch:
@@ -75,6 +78,50 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                 "Say how rows are paired: give `match` the name of an integer field of ids, "
                 f"or {BY_ROW!r} if rows never change their order, come or go."
             )
+        if self.domain or self.coarsen != 1:
+            self._check_domain()
+
+    def _check_domain(self) -> None:
+        if not self.domain or len(self.domain) != len(self.tile):
+            raise ValueError("Give `domain` a size for each axis of a `tile`, and `coarsen` only with them.")
+        if any(whole < max(sizes) for whole, *sizes in zip(self.domain, self.tile, self.halo, strict=True)):
+            raise ValueError(
+                f"Give a `tile` and a `halo` that are no larger than the `domain` {self.domain}."
+            )
+        if math.prod(self.domain) > MAX_DOMAIN_CELLS:
+            raise ValueError("Give a `domain` of at most 2**56 cells.")
+        if self.coarsen < 1 or any(size % self.coarsen for size in (*self.domain, *self.tile, *self.halo)):
+            raise ValueError("Give a `coarsen` that divides `domain`, `tile` and `halo` along every axis.")
+
+    @property
+    def domain_tiles(self) -> int:
+        return _count_tiles(self.domain, self.tile)
+
+    def box_sizes(self, origin: Sequence[int], sizes: Sequence[int]) -> list[int]:
+        """Those of arrays less their ghosts, or zeros if they have no cells of their own.
+
+        Raises ValueError if that box does not fit in the domain.
+        """
+        inner = [size - 2 * ghosts for size, ghosts in zip(sizes, self.ghosts, strict=True)]
+        if 0 in sizes or 0 in inner:
+            return [0] * len(inner)
+        for axis, (at, size, whole) in enumerate(zip(origin, inner, self.domain, strict=True)):
+            if size < 0:
+                raise ValueError(
+                    f"Give arrays that have their `ghosts` {self.ghosts}, not the sizes {sizes}."
+                )
+            if not 0 <= at <= whole - size:
+                cell = (*origin[:axis], at if at < 0 else max(at, whole), *origin[axis + 1 :])
+                raise ValueError(
+                    f"Keep each box within the `domain` {self.domain}: this one, of {tuple(inner)} cells at "
+                    f"{tuple(origin)}, has the cell {cell}. `origin` counts from 0, and ghosts are declared."
+                )
+            if at % self.coarsen or size % self.coarsen:
+                raise ValueError(
+                    f"Give boxes whose origins and sizes `coarsen={self.coarsen}` divides: this one has "
+                    f"{tuple(inner)} cells at {tuple(origin)}."
+                )
+        return inner
 
     @property
     def id_field(self) -> str | None:
@@ -110,6 +157,15 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         """A tile with its halo."""
         return tuple(tile + 2 * halo for tile, halo in zip(self.tile, self.halo, strict=True))
 
+    @property
+    def cube_cells(self) -> int:
+        """How many `coarsen` makes into one."""
+        return math.prod([self.coarsen] * self.axes)
+
+    @property
+    def sample_cells(self) -> int:
+        return math.prod(size // self.coarsen for size in self.padded_tile)
+
     def grid(self, sizes: Sequence[int]) -> tuple[int, ...]:
         """The number of samples along each axis. Raises ValueError if the arrays cannot be cut."""
         if not self.tile:
@@ -128,6 +184,14 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         """Raises ValueError if a halo would make up cells unasked. An array's end may be a seam."""
         if edge not in (None, "repeat"):
             raise ValueError(f'Give `edge` as "repeat", or leave it out: not as {edge!r}.')
+        if (
+            self.domain
+            and not edge
+            and any(h and not p for h, p in zip(self.halo, self.periodic, strict=True))
+        ):
+            raise ValueError(
+                'Say what the `halo` has beyond the `domain`: give `periodic`, or `edge="repeat"` at a wall.'
+            )
         axes = zip(self.halo, self.ghosts, self.periodic, strict=True)
         if not edge and any(halo > ghosts and not periodic for halo, ghosts, periodic in axes):
             raise ValueError(
@@ -139,7 +203,11 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         self, cells: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]], scalars: Iterable[str] = ()
     ) -> None:
         """Raises ValueError if these fields will not do. Each array has the dtype and shape of one cell."""
-        for name, (_, shape) in cells.items():
+        for name, (dtype, shape) in cells.items():
+            if self.coarsen > 1 and dtype.kind not in "fc":
+                raise ValueError(f"Give `{name}` as floating-point numbers, since `coarsen` averages them.")
+            if self.domain and not dtype.itemsize * math.prod(shape):
+                raise ValueError(f"Give `{name}` some bytes in each cell, since its kind has a `domain`.")
             if self.axes + len(shape) > (most := MAX_DIMENSIONS - bool(self.targets)):
                 raise ValueError(f"Give `{name}` at most {most} axes, since its kind is cut.")
         for name in (*cells, *scalars):
@@ -153,12 +221,17 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                     f"Put a field {self.match!r} with one integer a row, since `match` names it."
                 )
             cell_bytes += 1  # for MATCHED
-        state_bytes = max(1, cell_bytes) * math.prod(self.padded_tile) * (self.bunch or 1)
+        state_bytes = max(1, cell_bytes) * self.sample_cells * (self.bunch or 1)
         if state_bytes * (self.targets or 1) > MAX_SAMPLE_BYTES:
             raise ValueError(
                 "Declare a smaller `tile`, `halo` or `bunch`, or fewer `targets`: "
                 "a sample may have at most 1 GiB, and its targets as much."
             )
+
+
+@lru_cache(maxsize=256)
+def _count_tiles(domain: tuple[int, ...], tile: tuple[int, ...]) -> int:
+    return math.prod(-(-whole // size) for whole, size in zip(domain, tile, strict=True))
 
 
 class Declaration(NamedTuple):
@@ -200,10 +273,16 @@ def declare(
     match: Any = None,
     attributes: Any = None,
     whole: Any = False,
+    domain: Any = None,
+    coarsen: Any = 1,
 ) -> Declaration:
     """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
     if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic) or axes is not None or edge):
         raise ValueError("Give a `tile` too: `axes`, `halo`, `ghosts`, `periodic` and `edge` are for meshes.")
+    if tile is None and (domain is not None or coarsen != 1):
+        raise ValueError("Give a `tile` too. For whole fields, it is the same as the `domain`.")
+    if domain is not None and not (np.ndim(domain) == 1 and len(domain)):
+        raise TypeError("Give `domain` a size for each of the mesh's axes, as in `domain=(512, 512)`.")
     if match is not None and not isinstance(match, str):
         raise TypeError(f"Give `match` as the name of a field of ids, or as {BY_ROW!r}.")
     if tile is None and bunch is None and target_after is None and targets is None and not match:
@@ -228,11 +307,13 @@ def declare(
         0 if targets is None else _integer("targets", targets, 1),
         str(match or ""),
         along,
+        () if domain is None else tuple(_integer("domain", size, 1) for size in domain),
+        _integer("coarsen", coarsen, 1),
     )
     cut.check_edge(edge)
     placed = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
     wraps = any(cut.periodic[axis] and cut.halo[axis] > cut.ghosts[axis] for axis in range(axes))
-    declared = Declaration(cut, placed, _as_json(attributes), bool(whole) or not wraps)
+    declared = Declaration(cut, placed, _as_json(attributes), bool(whole or cut.domain) or not wraps)
     declared.check_placing(origin is not None)
     return declared
 
@@ -308,17 +389,21 @@ class Recipe(NamedTuple):
         """In all but its attributes. A pair has those of its first step."""
         return (self.cut, self.fields, self.scalars) == (other.cut, other.fields, other.scalars)
 
+    @property
+    def cell_bytes(self) -> int:
+        return sum(field.item_bytes for field in self.fields)
+
     def cut_bytes(self, samples: int, array_bytes: int) -> int:
         """The size of a put once it is cut, which is what training's intake must be compared with."""
         cut, later, added = self.cut, self.cut.later_steps, 8 * self.cut.axes * samples
-        cell_bytes = sum(field.item_bytes for field in self.fields)
+        cell_bytes = self.cell_bytes
         if cut.bunch:  # blocks are sized by this, so the rank is believed only about the last bunch
             values = max(array_bytes, (samples - 1) * cut.bunch * cell_bytes)
             added += (later * (values // cell_bytes) + LENGTH.itemsize * samples) if cut.id_field else 0
             added += LENGTH.itemsize * len(self.fields) * samples * (2 if later else 1)
         else:
             added += later * samples if cut.id_field else 0
-            values = samples * math.prod(cut.padded_tile) * cell_bytes
+            values = samples * cut.sample_cells * cell_bytes
         values += samples * sum(scalar.item_bytes for scalar in self.scalars)
         return min(MAX_CUT_BYTES, added + values * (1 + later))
 
@@ -338,7 +423,8 @@ def read_recipe(schema: bytes) -> Recipe | None:
         fields = parse_schema(encode([field for field in listed if field[2] is not None]))
         scalars = parse_schema(encode([(*field[:2], (), False) for field in listed if field[2] is None]))
         cut.check({field.name: (field.dtype, field.shape) for field in fields}, [s.name for s in scalars])
-        shapes = [cut.as_put((*cut.padded_tile, *field.shape)) for field in fields]
+        sample = [size // cut.coarsen for size in cut.padded_tile]
+        shapes = [cut.as_put((*sample, *field.shape)) for field in fields]
         attributes = _canonical(declared.attributes) if declared.attributes else b""
     except (ValueError, TypeError, RecursionError):
         return None
@@ -356,5 +442,6 @@ def read_recipe(schema: bytes) -> Recipe | None:
         columns.append((MATCHED, np.dtype(bool), by_target, cut.bunch > 0))
     columns += [(prefix + s.name, s.dtype, axes, False) for prefix, axes in leading.items() for s in scalars]
     plain = encode_schema([*columns, (POSITION, np.dtype("<i8"), (cut.axes,), False)])
-    schema, halo = Declaration(attributes=attributes).schema(plain), any(cut.halo) and cut.halo
+    schema = Declaration(attributes=attributes).schema(plain)
+    halo = any(cut.halo) and tuple(size // cut.coarsen for size in cut.halo)
     return Recipe(cut, fields, with_meaning(schema, target_after=cut.target_after, halo=halo), scalars)

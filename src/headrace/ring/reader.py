@@ -432,6 +432,10 @@ class RingReader:
         self._marks.set(chunk_slot, ring.SENDER, feeder)
         self._marks.set(chunk_slot, ring.SENT, priority)
 
+    def is_freed(self, chunk_slot: int) -> bool:
+        """Then the rank may have written something else there."""
+        return bool(self._ring.get(chunk_slot, ring.FREED))
+
     def mark_freed(self, chunk_slot: int) -> None:
         if self.sharing:
             self.sharing.free(self, chunk_slot)

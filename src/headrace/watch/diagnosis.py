@@ -344,6 +344,17 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         yield Finding("forgotten", "steps forgotten", ", and ".join(forgotten), advice)
     if errors := status.get("carry_over_errors"):
         yield Finding("carry_over", "saved samples incomplete", " ".join(errors).rstrip("."), "")
+    if errors := status.get("box_errors"):
+        evidence, _, advice = errors[-1].rstrip(".").partition(": ")
+        yield Finding("boxes", "boxes do not fit", evidence, advice)
+    elif run.dropped(Reason.PIECE_MISSING) > NOTICEABLE:
+        evidence = f"{plural(run.count('dropped/piece_missing'), 'sample')} with cells that never came"
+        advice = "have every rank put the kind at each of its steps, and let feeders reach each other"
+        yield Finding("boxes", "boxes missing", evidence, advice)
+    if run.dropped(Reason.PIECE_DROPPED) > NOTICEABLE:
+        evidence = f"{plural(run.count('dropped/piece_dropped'), 'sample')} that span a box which was dropped"
+        advice = "give the ranks more memory or time, or put the kind less often"
+        yield Finding("boxes", "boxes dropped", evidence, advice)
     if fatal := run.count(f"dropped/{Reason.FATAL}"):
         evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
         advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"

@@ -107,6 +107,7 @@ from headrace.core.messages.following import (
     WantDonor,
     WantHeldOut,
 )
+from headrace.core.messages.pieces import Pieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
@@ -173,6 +174,7 @@ __all__ = [
     "Part",
     "PastBlock",
     "PastSent",
+    "Pieces",
     "Plan",
     "Present",
     "Probe",
@@ -207,7 +209,9 @@ __all__ = [
     "WantEvalBatch",
     "WantFile",
     "WantHeldOut",
+    "WantMorePieces",
     "WantPast",
+    "WantPieces",
     "WantSlices",
     "WantSnapshot",
     "WantStripes",

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Process
 from headrace.core.messages.base import Message
+from headrace.core.messages.pieces import Lending, LendingMark
 from headrace.core.messages.testimony import Testimony
 from headrace.core.stored.records import EventBatch, Phase
 
@@ -46,6 +47,8 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
     founding: int = 0  # CommitPointer.lineage
+    atlas: bytes | None = b""  # see keeper/flow/atlas.py; None as for `layout`
+    marks: tuple[LendingMark, ...] = ()
 
 
 class FeederReport(Struct, array_like=True):
@@ -68,6 +71,8 @@ class FeederReport(Struct, array_like=True):
     foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
     has_filed_all: bool = False  # its signing off is in the ledger, and it only relays
     unanswered_s: Amount = 0.0  # for how long no stager has taken any of the samples that it holds
+    lends_at: Name = ""  # the address at which it lends its ranks' boxes, once it has any
+    lendings: list[Lending] = []
 
 
 class FeederReports(Message):

@@ -53,6 +53,7 @@ class EventBuffer:
         self.ensemble = (0, 0)  # as in EventBatch
         self.recollection: Recollection | None = None  # these three are for the open event batch too
         self.troubles: list[str] = []
+        self.misfits: list[str] = []  # likewise
         self._kept: dict[int, Kept] = {}
         self._meant: set[Shape] = set()
         self._rows: list[Row] = []
@@ -149,7 +150,7 @@ class EventBuffer:
         """Closes the open batch. Returns the next batches: the first again, if none is being confirmed."""
         if not self._waiting:
             self._progress_at = now
-        has_news = self._rows or ((self._passing or self._sightings) and not self.signed_off)
+        has_news = self._rows or ((self._passing or self._sightings or self.misfits) and not self.signed_off)
         tells_of_past = (self._kept or self.recollection or self.troubles) and not self.signed_off
         new = self._close_batch() if has_news or tells_of_past else None
         if now - self._progress_at > self._resend_after_s:
@@ -229,6 +230,7 @@ class EventBuffer:
             ensemble=self.ensemble,
             meanings=tuple(sorted(map(meaning_of, self._meant))),
             sightings=tuple(self._sightings.values()),
+            misfits=tuple(self.misfits),
         )
         encoded = bytes(memoryview(msgpack.encode(batch)))  # without the room that the encoder had to spare
         self._waiting.append((batch.number, encoded))
@@ -238,6 +240,7 @@ class EventBuffer:
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
         self._meant.clear()
+        self.misfits.clear()
         self._sightings.clear()
         self.open_batch += 1
         return batch

@@ -53,6 +53,9 @@ class Reason(StrEnum):
     THINNED = "thinned"  # shed by a stager that held more than training could soon take
     NO_FEEDER = "no_feeder"  # its rank ended before any feeder had read it
     OTHER_RELEASE = "other_release"  # its rank's library is of another release than its feeder
+    PIECE_DROPPED = "piece_dropped"  # a box that it spans was not copied, or has had to leave its ring
+    PIECE_MISSING = "piece_missing"  # some of its cells did not come in time
+    BOXES_DIFFER = "boxes_differ"  # the boxes that it spans overlap, or have different scalars
 
 
 class Phase(StrEnum):
@@ -345,6 +348,7 @@ class EventBatch(Record):
     troubles: tuple[Name, ...] = ()  # sentences about a save or a load of samples that went wrong
     ensemble: tuple[Int31, Int31] = (0, 0)  # if it is of one: the ranks of a member, and of all if known
     meanings: tuple[Meaning, ...] = ()  # of the pairs and halos that were put
+    misfits: tuple[Name, ...] = ()  # sentences about boxes that do not make up their domain
 
     @property
     def memory_bytes(self) -> int:

@@ -21,6 +21,7 @@ from headrace.core.messages import (
     Message,
     Redirect,
 )
+from headrace.core.settings.config import Config
 from headrace.core.stored.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
@@ -32,12 +33,28 @@ def patience_s(every_s: float) -> float:
     return max(1.0, 4 * every_s)
 
 
+def lost_after_s(config: Config, every_s: float) -> float:
+    """How long a feeder may be silent before the run goes on without it."""
+    return max(config.run.lost_after_s, 16 * every_s)
+
+
+def filled_in(assignment: FeederAssignment, before: FeederAssignment | None) -> FeederAssignment:
+    """With what was left out, since it is as in the assignment before on the same link."""
+    if before is None:
+        return assignment
+    layout = before.layout if assignment.layout is None else assignment.layout
+    return replace(
+        assignment, layout=layout, atlas=before.atlas if assignment.atlas is None else assignment.atlas
+    )
+
+
 @dataclass(slots=True)
 class _Child:
     feeder: int
     address: str
     heard_at: float
     layout: bytes | None = None  # the last that it was sent
+    atlas: bytes | None = None  # likewise
 
 
 class Children(Receiver):
@@ -133,8 +150,9 @@ class Children(Receiver):
     def _send(self, link: Link, assignment: FeederAssignment, durable: dict[int, int]) -> None:
         child = self._children[link]
         layout = None if assignment.layout == child.layout else assignment.layout
-        child.layout = assignment.layout
-        link.send(replace(assignment, layout=layout, durable=durable))
+        atlas = None if assignment.atlas == child.atlas else assignment.atlas
+        child.layout, child.atlas = assignment.layout, assignment.atlas
+        link.send(replace(assignment, layout=layout, atlas=atlas, durable=durable))
 
     def some_address(self) -> str:
         """Of a child that has lately been heard, and another one each second. Empty if there is none."""

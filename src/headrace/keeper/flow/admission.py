@@ -20,8 +20,9 @@ from headrace.core.messages import FeederAssignment, FeederReport, Status, Stock
 from headrace.core.messages.relay import cycle_s
 from headrace.core.settings.config import MB, Config
 from headrace.core.stored.records import Joined, Lost, Phase
-from headrace.core.transfer.relay import Children
+from headrace.core.transfer.relay import Children, lost_after_s
 from headrace.keeper.flow import balance
+from headrace.keeper.flow.atlas import AtlasMaker
 from headrace.keeper.flow.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import Append, BatchesArrived, SetKeepRate
@@ -71,6 +72,8 @@ class Admission:
         self._any_heard_at = serving_clock()
         self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
         self._layout = (-1, b"")
+        self._atlas = AtlasMaker()
+        self._has_lenders = False  # whether any feeder has had a kind that spans ranks
         self._first_layout_at: float | None = None
         self._layout_at = clock()
         decision = commit_log.pointer.decision
@@ -136,7 +139,8 @@ class Admission:
 
     def tick(self) -> None:
         """Call every `every_s`."""
-        horizon = self._serving_clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
+        now, patience_s = self._serving_clock(), lost_after_s(self._config, self.every_s)
+        horizon = now - patience_s
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
@@ -149,6 +153,8 @@ class Admission:
                 log.warning("Feeder %s is lost", report.name if report else f"{feeder:x}")
                 self._writer.step(Append(Lost(feeder)))
         self._steer()
+        if self._has_lenders:
+            self._atlas.update(self._current_reports(), now, patience_s)
         self.broadcast()
 
     def broadcast(self) -> None:
@@ -179,6 +185,8 @@ class Admission:
                 resumes=self._commit_log.log_state.resumes,
                 segment=published.pointer.segment.number if published.pointer.segment else 0,
                 founding=published.pointer.lineage,
+                atlas=self._atlas.atlas,
+                marks=tuple(self._atlas.marks),
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]
@@ -231,6 +239,8 @@ class Admission:
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now
             self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
+            if report.lendings:
+                self._has_lenders = True
 
     def _current_reports(self) -> list[FeederReport]:
         """A feeder that died is not yet lost when its successor reports the same ranks' demand."""

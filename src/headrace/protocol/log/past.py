@@ -60,6 +60,7 @@ class Chronicle(Struct, array_like=True):
     held_out: dict[int, tuple[Portion, ...]] = field(default_factory=dict)  # by era
     left_out: tuple[LeftOut, ...] = ()  # of eras that are not forgotten whole
     missing: tuple[Portion, ...] = ()  # as in Past
+    misfits: tuple[str, ...] = ()  # the latest, as in EventBatch
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -83,7 +84,7 @@ class Chronicle(Struct, array_like=True):
         names = {"replayed": Use.REPLAY, "evaluated": Use.EVALUATION}
         forgotten = {name: figures for name, use in names.items() if (figures := self._forgotten(use))}
         troubles = [*(text for _, text in self.troubles), *self._missing_files()]
-        return {"forgotten": forgotten, "carry_over_errors": troubles}
+        return {"forgotten": forgotten, "carry_over_errors": troubles, "box_errors": list(self.misfits)}
 
     def _forgotten(self, use: Use) -> dict[str, Any]:
         lost = [era.samples[use] for era in self.eras if era.forgotten[use]]
@@ -175,6 +176,8 @@ class Chronicle(Struct, array_like=True):
             self.eras[at] = replace(era, samples=samples, steps=spanning(era.steps, kept.steps))
         for text in batch.troubles:
             self._note_trouble(text)
+        if batch.misfits:
+            self.misfits = tuple(dict.fromkeys(self.misfits + batch.misfits))[-MOST_TROUBLES:]
 
     def _note_trouble(self, text: str) -> None:
         others = [each for each in self.troubles if each[1] != text]

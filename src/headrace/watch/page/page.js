@@ -14,6 +14,8 @@ const REASONS = {
   deadline: ["waste", "no time to copy"], ring_full: ["waste", "no room to copy"],
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
   held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
+  piece_dropped: ["waste", "a box was not copied"], piece_missing: ["critical", "a box never came"],
+  boxes_differ: ["critical", "boxes do not fit"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
   fatal: ["critical", "killed its trainers"],
   no_feeder: ["critical", "no feeder read it"], other_release: ["critical", "of another release"],

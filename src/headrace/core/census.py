@@ -1,0 +1,147 @@
+"""Counts the boxes of a kind that spans ranks: which steps are complete, and whether their boxes fit.
+
+The leader does so for a history that several feeders share, and a feeder for one that it has to itself.
+Nobody is told how many ranks there are. A step is *complete* once its boxes have as many cells as the domain.
+Every sample that begins in it then has an owner, which has said that it needs the step. A step that every
+known rank has left, and that stays short for the whole patience, is given up.
+
+Cells alone would miss a gap that hides behind an overlap. So each box has a *signature*, and those of a
+region's parts add up to the region's only if they cover each of its cells once.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from headrace.core.columns import Indices
+from headrace.core.messages.pieces import UNKNOWN, Box, BoxHistory, Lending, LendingMark, StepBoxes
+
+WRAP = 1 << 64  # signatures are sums modulo this
+MOST_NAMED = 4  # ranks, in a sentence
+LONGEST_SENTENCE = 1024
+
+
+def signature(origin: Sequence[int], sizes: Sequence[int]) -> int:
+    product = 1
+    for axis, (at, size) in enumerate(zip(origin, sizes, strict=True)):
+        product *= _weight(axis, at + size) - _weight(axis, at)
+    return product % WRAP
+
+
+@lru_cache(maxsize=1 << 12)
+def _weight(axis: int, at: int) -> int:
+    return xxh3_64_intdigest(b"%d" % at, axis)
+
+
+def split(box: Box) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Its origin and its sizes."""
+    return box[1 : 1 + len(box) // 2], box[1 + len(box) // 2 :]
+
+
+def pack_boxes(boxes: Sequence[Box]) -> bytes:
+    return np.array(boxes, "<i8").tobytes()
+
+
+def unpack_rows(packed: bytes, width: int) -> Indices:
+    return np.frombuffer(packed, "<i8", len(packed) // (8 * width) * width).reshape(-1, width)
+
+
+def step_of_kind(history: BoxHistory, step: int) -> str:
+    """How a sentence about it begins."""
+    member = f" in member {history.member}" if history.member else ""
+    return f"At step {step} of the kind {history.kind!r}{member}"
+
+
+class Census:
+    """One history's."""
+
+    def __init__(self, history: BoxHistory) -> None:
+        self.mark = LendingMark(history)
+        self._short_since: dict[int, float] = {}  # by step
+        self._judged: set[bool] = set()  # whether a complete step has had a sentence, and a short one
+
+    def count(self, lendings: Sequence[Lending], now: float, patience_s: float) -> LendingMark:
+        mark, domain = self.mark, lendings[0].domain
+        by_step: defaultdict[int, list[tuple[Lending, StepBoxes]]] = defaultdict(list)
+        for lending in lendings:
+            for boxes in lending.steps:
+                if boxes.step >= mark.below:
+                    by_step[boxes.step].append((lending, boxes))
+        mark.reached = min(lending.reached for lending in lendings)
+        short_since, self._short_since = self._short_since, {}
+        below, is_held_up = mark.below, False
+        for step, parts in sorted(by_step.items()):
+            is_complete = sum(boxes.cells for _, boxes in parts) >= math.prod(domain)
+            if not is_complete:
+                if step >= mark.reached:
+                    break
+                self._short_since[step] = since = short_since.get(step, now)
+                if now < since + patience_s:
+                    is_held_up = True
+                    continue
+            if is_complete or sum(boxes.is_final for _, boxes in parts) == len(lendings):
+                self._judge(step, domain, parts, is_complete)
+            below = below if is_held_up else step + 1
+        mark.below = max(mark.below, min(below, *(lending.needs_from for lending in lendings)))
+        return mark
+
+    def _judge(
+        self, step: int, domain: tuple[int, ...], parts: list[tuple[Lending, StepBoxes]], is_complete: bool
+    ) -> None:
+        if is_complete in self._judged or not all(
+            UNKNOWN < b.layout < len(each.layouts) for each, b in parts
+        ):
+            return
+        if sum(boxes.signature for _, boxes in parts) % WRAP == signature((0,) * len(domain), domain):
+            return
+        self._judged.add(is_complete)
+        rows = unpack_rows(b"".join(each.layouts[boxes.layout] for each, boxes in parts), 1 + 2 * len(domain))
+        if what := misfit(domain, [tuple(row) for row in rows.tolist()]):
+            sentence = f"{step_of_kind(self.mark.history, step)}, {what}"
+            self.mark.misfits = [*self.mark.misfits, sentence[:LONGEST_SENTENCE]]
+
+
+def misfit(domain: tuple[int, ...], boxes: list[Box]) -> str:
+    """Tells of the first cell, in C order, that is not in exactly one box. Empty if there is none."""
+    if (cell := _first_misfit(domain, boxes)) is None:
+        return ""
+    if holders := _ranks_within(boxes, cell, 0):
+        return f"boxes of {holders} overlap in the cell {cell}: give each cell to one box, without ghosts."
+    beside = f", beside those of {near}" if (near := _ranks_within(boxes, cell, 1)) else ""
+    return (
+        f"no box has the cell {cell}{beside}: cover the whole domain. A box counts only if its node is "
+        "heard, and its rank has the same HEADRACE_START, declaration and fields."
+    )
+
+
+def _first_misfit(domain: tuple[int, ...], boxes: list[Box]) -> tuple[int, ...] | None:
+    """Along each axis in turn, finds the first layer whose boxes' signatures differ from the domain's."""
+    cell: list[int] = []
+    signed = [(1, *split(box)) for box in boxes] + [(-1, (0,) * len(domain), domain)]
+    for axis in range(len(domain)):
+        changes: Counter[int] = Counter()
+        for sign, origin, sizes in signed:
+            across = sign * signature(origin[axis + 1 :], sizes[axis + 1 :])
+            changes[origin[axis]] += across
+            changes[origin[axis] + sizes[axis]] -= across
+        if (at := min((at for at, change in changes.items() if change % WRAP), default=None)) is None:
+            return None
+        cell.append(at)
+        signed = [each for each in signed if 0 <= at - each[1][axis] < each[2][axis]]
+    return tuple(cell)
+
+
+def _ranks_within(boxes: list[Box], cell: tuple[int, ...], distance: int) -> str:
+    ranks = sorted({
+        box[0]
+        for box in boxes
+        if all(-distance <= c - at < size + distance for c, at, size in zip(cell, *split(box), strict=True))
+    })  # fmt: skip
+    named = [*map(str, ranks[:MOST_NAMED]), *[f"{len(ranks) - MOST_NAMED} more"] * (len(ranks) > MOST_NAMED)]
+    if len(named) > 1:
+        return f"ranks {', '.join(named[:-1])} and {named[-1]}"
+    return f"rank {named[0]}" if named else ""

@@ -1,0 +1,174 @@
+"""One put's kept tiles while their pieces are gathered. They are sent all together, or not at all.
+
+Dropping only the tiles at a seam would be a bias in space.
+"""
+
+import math
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from headrace.core.bounds import LEAST_CHANCE
+from headrace.core.census import signature, step_of_kind
+from headrace.core.columns import Bytes, Indices, as_raw
+from headrace.core.messages.pieces import Box, LentBox
+from headrace.core.stored.records import Reason
+from headrace.feeder.held_put import HeldPut
+from headrace.feeder.joiner import Joiner, Patch
+from headrace.feeder.loans import Loans
+from headrace.feeder.pieces import Piece, pieces_of, shape_of, touching
+from headrace.feeder.windows import WholeCopy
+
+FIRST_PAUSE_S = 0.01
+
+
+class Assembly:
+    def __init__(self, loans: Loans, first: WholeCopy, held: HeldPut, box: Box, share: float) -> None:
+        self.loans, self.first, self.held, self.box = loans, first, held, box
+        self.share = share  # each tile's chance under the keep rate
+        cut = self._cut = first.recipe.cut
+        self.steps = [first.put.step + later * cut.target_after for later in range(cut.later_steps + 1)]
+        self.refusal: Reason | None = None  # why it can never be whole
+        self.sentence = ""  # about that, if the user must mend something
+        self.is_over = False  # it has been dropped, or is in the backlog
+        self.room_bytes = 0  # that it has been granted, for what it borrows
+        self.heard_at = 0.0  # its last new piece, by the clock of spanning.py
+        self.asking: set[str] = set()  # the lenders that have yet to answer
+        self.ask_at, self.pause_s = 0.0, FIRST_PAUSE_S  # for the next round of requests
+        self.corners: Indices = np.empty((0, cut.axes), np.int64)  # a row for each tile, once it has begun
+        self._seen_changes = -1  # of `loans`
+        self._have: set[tuple[int, Box]] = set()  # with their steps
+        self._patches: dict[int, list[Patch]] = {step: [] for step in self.steps}
+        self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
+        self._cover = 1.0  # the least of the first step's boxes
+        self._missing: dict[int, Indices] = {}  # by step: each tile's cells that no piece has yet
+        self._signatures: dict[int, np.ndarray[tuple[int], np.dtype[np.uint64]]] = {}  # likewise
+        self._missing_cells = 0
+
+    def begin(self, corners: Indices) -> None:
+        padded, self.corners = self._cut.padded_tile, corners
+        for step in self.steps:
+            self._missing[step] = np.full(len(corners), math.prod(padded))
+            self._signatures[step] = np.full(len(corners), signature((0,) * len(padded), padded), np.uint64)
+        self._missing_cells = len(self.steps) * len(corners) * math.prod(padded)
+
+    @property
+    def is_covered(self) -> bool:
+        return self._missing_cells <= 0
+
+    @property
+    def missing_bytes(self) -> int:
+        return self._missing_cells * self.first.recipe.cell_bytes // self._cut.cube_cells
+
+    def take_local(self) -> bool:
+        """Takes what the node's own ranks have put. Returns whether anything was new."""
+        if self._seen_changes == self.loans.changes:
+            return False
+        self._seen_changes, had = self.loans.changes, len(self._have)
+        for step in self.steps:
+            rows = np.flatnonzero(self._missing[step])
+            boxes = self.loans.boxes_of(step)
+            for box in map(tuple, boxes[self.near(boxes, rows)].tolist()) if len(rows) else ():
+                if (step, box) not in self._have and not self.refusal:
+                    self._take_box(step, box)
+            if not self.refusal and self._missing[step].any():
+                self.refusal = self.loans.lack(step)
+        return len(self._have) > had
+
+    def _take_box(self, step: int, box: Box) -> None:
+        loan, pieces = self.loans.find(step, box), list(pieces_of(self.first.recipe, box, self.corners))
+        if not (loan and pieces):
+            self._have.add((step, box))
+        elif isinstance(loan.arrays, Reason):
+            self.refusal = loan.arrays
+        elif loan.copy:
+            self.first.add_target(loan.copy)
+            scalars = b"".join(each.tobytes() for each in loan.arrays.scalars)
+            patches = [Patch(piece, box, loan.copy.recipe, loan.arrays) for piece in pieces]
+            self.add(LentBox(step, box, scalars, loan.cover, []), patches)
+
+    def unfinished_rows(self) -> Indices:
+        return np.flatnonzero(np.any(list(self._missing.values()), axis=0))
+
+    def near(self, boxes: Indices, rows: Indices) -> Indices:
+        """The numbers of those boxes that may have cells of these tiles."""
+        corners = self.corners[rows]
+        least = corners.min(0)
+        lengths = (corners.max(0) - least + self._cut.padded_tile).tolist()
+        return np.flatnonzero(touching(self._cut, boxes, least - self._cut.halo, lengths))
+
+    def to_ask(self, boxes: list[Box], rows: Indices) -> tuple[list[tuple[int, Box]], Indices]:
+        """Of boxes that are `near` these tiles: those still needed, by step, and the tiles they touch."""
+        wanted, is_touched = [], np.zeros(len(rows), bool) if len(rows) > 1 else None
+        for box in boxes:
+            steps = [step for step in self.steps if (step, box) not in self._have]
+            if steps and is_touched is not None:
+                its = touching(
+                    self._cut, np.array(box), self.corners[rows] - self._cut.halo, self._cut.padded_tile
+                )
+                is_touched |= its
+                steps = steps if its.any() else []
+            wanted += [(step, box) for step in steps]
+        return wanted, rows if is_touched is None else rows[is_touched]
+
+    def unpack(self, lent: LentBox, rows: Indices, payload: Bytes, at: int) -> tuple[list[Patch], int]:
+        """With where the next box begins. Raises ValueError if it is no answer to what was asked."""
+        cut, patches = self._cut, []
+        if lent.step not in self._patches or len(lent.box) != len(self.box):
+            raise ValueError("it was not asked for")
+        for packed, where, extent in ((piece.rows, piece.at, piece.extent) for piece in lent.pieces):
+            if any(a + n > most for a, n, most in zip(where, extent, cut.padded_tile, strict=True)):
+                raise ValueError("a piece leaves its tile")
+            patch = Patch(Piece(rows.take(np.frombuffer(packed, "<i8")), where, extent), lent.box)
+            for field in self.first.recipe.fields:
+                shape = len(patch.piece.rows), *shape_of(cut, field, extent)
+                patch.sent.append(as_raw(np.ndarray(shape, field.dtype, payload, at)))
+                at += patch.sent[-1].nbytes
+            patches.append(patch)
+        return patches, at
+
+    def add(self, lent: LentBox, patches: list[Patch]) -> bool:
+        """All of one box's pieces. Returns whether it is new."""
+        step, rank = lent.step, lent.box[0]
+        if (step, lent.box) in self._have or self.refusal:
+            return False
+        self._have.add((step, lent.box))
+        if not patches:
+            return True
+        if (first := self._scalars.setdefault(step, (lent.scalars, rank)))[0] != lent.scalars:
+            self._refuse_scalars(step, first, (lent.scalars, rank))
+        if step == self.steps[0]:
+            self._cover = min(self._cover, lent.cover)
+        self._patches[step] += patches
+        missing, signatures = self._missing[step], self._signatures[step]
+        for rows, at, extent, _ in (patch.piece for patch in patches):
+            missing[rows] -= math.prod(extent)
+            signatures[rows] -= np.uint64(signature(at, extent))
+            self._missing_cells -= len(rows) * math.prod(extent)
+        if missing.min() < 0 or (self.is_covered and any(each.any() for each in self._signatures.values())):
+            self.refusal = Reason.BOXES_DIFFER  # the census says where
+        return True
+
+    def _refuse_scalars(self, step: int, one: tuple[bytes, int], other: tuple[bytes, int]) -> None:
+        scalars = self.first.recipe.scalars
+        ends = pairwise(accumulate((scalar.item_bytes for scalar in scalars), initial=0))
+        names = [s.name for s, (a, b) in zip(scalars, ends, strict=True) if one[0][a:b] != other[0][a:b]]
+        self.refusal = Reason.BOXES_DIFFER
+        self.sentence = (
+            f"{step_of_kind(self.loans.history, step)}, boxes of rank {one[1]} and rank {other[1]} have "
+            f"different values of {', '.join(names)}: put the same single numbers with each box of a step."
+        )
+
+    def join(self, draw: float, gate: float) -> None:
+        """Once it is covered. It is then either refused, or ready for the backlog."""
+        if draw >= self._cover:  # that box was copied only as a target, which is in no chance
+            self.refusal = Reason.PIECE_DROPPED
+            return
+        self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
+        patches, scalars = list(self._patches.values()), [self._scalars[step][0] for step in self.steps]
+        self.held.cut_with(
+            Joiner(self.first.recipe, self.held.priorities.start, self.corners, patches, scalars)
+        )
+
+    def forget_pieces(self) -> None:
+        self._patches, self._missing, self._signatures, self._have = {}, {}, {}, set()

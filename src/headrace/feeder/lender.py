@@ -1,0 +1,86 @@
+"""Answers other feeders' requests for pieces, at once and with what there is.
+
+An answer comes in pages, and each is cut only when it is asked for. So a lender holds one page for each
+of its few links, and nothing in a ring waits for a borrower that has paused.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from headrace.core.census import unpack_rows
+from headrace.core.columns import Bytes, checksum
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Message, Pieces, WantMorePieces, WantPieces
+from headrace.core.messages.pieces import BoxHistory, LentBox, LentPiece
+from headrace.core.stored.records import Reason
+from headrace.feeder.loans import Loans
+from headrace.feeder.pieces import PieceReader, pieces_of
+
+LENDER_LINKS = 16
+PAGE_BYTES = 2 << 20  # of the boxes' own cells. A page ends with the piece that takes it past this.
+PIECE_BYTES = 8 << 10  # what a piece counts for besides, as its calls take as long as copying so much
+
+Page = tuple[Pieces, list[Bytes]]
+
+
+@dataclass
+class _Visit:
+    pages: Iterator[Page]
+    heard_at: float
+
+
+class Lender(Receiver):
+    def __init__(self, loans: Mapping[BoxHistory, Loans], clock: Callable[[], float]) -> None:
+        self._loans, self._clock = loans, clock
+        self._visits: dict[Link, _Visit] = {}
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, WantPieces):
+            self._visits[link] = _Visit(pages_for(self._loans.get(message.history), message), 0.0)
+        visit = self._visits.get(link) if isinstance(message, WantPieces | WantMorePieces) else None
+        if visit and (page := next(visit.pages, None)):
+            visit.heard_at = self._clock()
+            link.send(page[0], *page[1])
+        else:
+            link.close()
+            self.on_down(link)
+
+    def on_down(self, link: Link) -> None:
+        self._visits.pop(link, None)
+
+    def hang_up(self, heard_before: float) -> None:
+        for link in [link for link, visit in self._visits.items() if visit.heard_at < heard_before]:
+            link.close()
+            self.on_down(link)
+
+
+def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
+    boxes: list[LentBox] = []
+    parts: list[Bytes] = []
+    corners = unpack_rows(want.corners, loans.cut.axes if loans else 1)
+    work_bytes = 0
+    for step, box in want.boxes if len(corners) else ():
+        loan = loans.find(step, box) if loans else None
+        if loan is None or loan.copy is None or isinstance(loan.arrays, Reason):
+            why = loan.arrays if loan else loans.lack(step) if loans else None
+            if isinstance(why, Reason):
+                yield Pieces(checksum(), [], True, why), []
+                return
+            continue
+        recipe, scalars = loan.copy.recipe, b"".join(each.tobytes() for each in loan.arrays.scalars)
+        boxes.append(LentBox(step, box, scalars, loan.cover, []))
+        for piece in pieces_of(recipe, box, corners):
+            if work_bytes > PAGE_BYTES:
+                yield Pieces(checksum(*parts), boxes, False), parts
+                boxes, parts, work_bytes = [LentBox(step, box, scalars, loan.cover, [])], [], 0
+            if isinstance(arrays := loan.arrays, Reason):  # it has been given back meanwhile
+                yield Pieces(checksum(), [], True, arrays), []
+                return
+            boxes[-1].pieces.append(LentPiece(piece.rows.astype("<i8").tobytes(), piece.at, piece.extent))
+            for cells in PieceReader(recipe, arrays, box, piece).take(corners[piece.rows]):
+                parts.append(cells.reshape(-1).view(np.uint8))
+                work_bytes += cells.nbytes * recipe.cut.coarsen**recipe.cut.axes + PIECE_BYTES
+        boxes[-1].is_last = True
+    yield Pieces(checksum(*parts), boxes, True), parts

@@ -1,0 +1,417 @@
+"""Samples that span ranks: a feeder lends its ranks' boxes, and borrows what its own ranks' tiles lack.
+
+Each tile has one owner, the put whose box has its anchor (producer/spanning.py). Once that rank has put the
+last target, its feeder gathers the pieces (assembly.py): from its own rings, and from the lenders that the
+leader's atlas names (borrower.py, lender.py). The put then joins the backlog, and leaves as ordinary blocks.
+Nothing is marked as sent before that, so a feeder that inherits the rings simply starts again.
+
+Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds
+keep that finite. A feeder borrows ROOM_BYTES at a time, or one put's worth. It gives a put up if no new piece
+comes for the whole patience, though all ranks have left its steps. And boxes that only other nodes can want
+take at most half of a ring. The clock stands still while the leader is not heard, since the atlas does too.
+
+journal/spanning.md has the other designs.
+"""
+
+import math
+import struct
+from collections import defaultdict, deque
+from collections.abc import Callable
+from functools import lru_cache, partial
+from math import inf
+from typing import NamedTuple, Protocol
+
+import msgspec
+import numpy as np
+
+from headrace.core.census import LONGEST_SENTENCE, split, unpack_rows
+from headrace.core.columns import Indices, checksum
+from headrace.core.host import Host, Receiver
+from headrace.core.messages import FeederAssignment
+from headrace.core.messages.pieces import END, Atlas, Box, BoxHistory, Lending, LendingMark
+from headrace.core.samples import Permutation
+from headrace.core.settings.config import MB, Config
+from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.records import Phase, Reason
+from headrace.core.transfer.relay import lost_after_s, patience_s
+from headrace.feeder.assembly import FIRST_PAUSE_S, Assembly
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.borrower import Borrower, PieceRequest
+from headrace.feeder.cutter import Arrays
+from headrace.feeder.held_put import HeldPut
+from headrace.feeder.lender import LENDER_LINKS, Lender
+from headrace.feeder.loans import SLOTS_A_PUT, BoxLoan, Loans
+from headrace.feeder.windows import WholeCopy
+from headrace.ring import anchors
+from headrace.ring.declaration import Recipe
+from headrace.ring.layout import CUT_REASONS, PutEntry, TallyEntry
+from headrace.ring.reader import RingReader
+
+ROOM_BYTES = 64 * MB
+LONGEST_PAUSE_S = 0.25  # between two rounds of requests
+BEGUN_AT_ONCE = 8  # assemblies, between two looks at the sockets
+MOST_TOLD = 64  # sentences
+
+
+class Listen(Protocol):
+    def __call__(self, receiver: Receiver, limit: int) -> str:
+        """Returns the address of a new port, which takes so many links at a time."""
+
+
+class Lenders(NamedTuple):
+    """The other feeders' boxes of one history."""
+
+    boxes: Indices
+    addresses: list[str]  # for each box
+
+
+class Spanning:
+    def __init__(
+        self,
+        host: Host,
+        config: Config,
+        event_buffer: EventBuffer,
+        backlog: Backlog,
+        wake: Callable[[], None],
+    ) -> None:
+        """`wake` is called when the backlog has grown."""
+        self._host, self._config, self._event_buffer = host, config, event_buffer
+        self._backlog, self._wake = backlog, wake
+        # It is called only once a rank has put such a kind.
+        self.listen: Listen = lambda receiver, limit: ""
+        self.address = ""
+        self._loans: dict[BoxHistory, Loans] = {}
+        self._assemblies: dict[WholeCopy, Assembly] = {}  # until their samples need no more of the rings
+        self._due: deque[Assembly] = deque()  # whose ranks have put the last target
+        self._gathering: dict[Assembly, None] = {}
+        self._cramped: deque[Assembly] = deque()  # of those, the ones that wait for room to borrow in
+        self._borrowed_bytes = 0
+        self._clock_s = 0.0
+        self._heard_at = host.now()
+        self._every_s = 0.0
+        self._is_stopped = False
+        self._atlas = b""
+        self._lenders: dict[BoxHistory, Lenders] = {}  # as far as the atlas has been looked at
+        self._told: set[object] = set()  # what has had its sentence
+        self._tick_at = inf
+        self._lender = Lender(self._loans, lambda: self._clock_s)
+        self._borrower = Borrower(host, lambda: self._clock_s, self._review)
+
+    @property
+    def is_drained(self) -> bool:
+        """Ranks that have ended wait for the census too, which may have a sentence for the ledger."""
+        ended = (loans for loans in self._loans.values() if loans.has_ended)
+        return all(each.is_over for each in self._assemblies.values()) and all(e.is_empty for e in ended)
+
+    @property
+    def holds_boxes(self) -> bool:
+        """That some sample may yet need, here or on another node."""
+        return any(holder.nbytes for loans in self._loans.values() for holder in loans.holders.values())
+
+    def load_in(self, ring: RingReader) -> int:
+        """As in Backlog."""
+        return sum(each.held.unsent_bytes for each in self._unjoined() if each.held.reader is ring)
+
+    def bytes_due_before(self, time: float) -> int:
+        """That wait for room. What waits for another node is no sign of too high a keep rate."""
+        return sum(each.held.unsent_bytes for each in self._cramped if each.held.put_at < time)
+
+    def add(
+        self, ring: RingReader, entry: PutEntry, cells: int, copy: WholeCopy, held: HeldPut | None
+    ) -> None:
+        """Every put of such a kind, before its windows hear of it."""
+        put, recipe = copy.put, copy.recipe
+        member = self._config.simulation.member_of(put.rank)
+        history = BoxHistory(member, ring.start_number, entry.box, put.kind, _digest(recipe))
+        if (loans := self._loans.get(history)) is None:
+            loans = self._loans[history] = Loans(history, recipe.cut, self._clock_s)
+        self.address = self.address or self._open_port()
+        if ring not in loans.holders:
+            self.leave(ring, has_finished=True, kind=put.kind)
+        box, arrays = _read_box(copy, entry) if cells else (None, Reason.PIECE_DROPPED)
+        nbytes = cells * recipe.cell_bytes if isinstance(arrays, Arrays) else 0
+        copy.hold()
+        if not nbytes:
+            copy.free_data()
+        loans.add(ring, BoxLoan(put.step, copy, arrays, nbytes, entry.odds), box, cells)
+        if held:
+            self._assemblies[copy] = assembly = Assembly(loans, copy, held, box or (), entry.keep_share)
+            assembly.refusal = None if nbytes else Reason.CORRUPT
+            copy.on_released = partial(self._release, assembly)
+        self._tick_in(0)
+
+    def gather(self, first: WholeCopy) -> None:
+        """Its rank has put the last target."""
+        self._due.append(self._assemblies[first])
+        self._tick_in(0)
+
+    def skip(self, ring: RingReader, tally: TallyEntry) -> None:
+        for loans in self._loans.values():
+            if (holder := loans.holders.get(ring)) and not holder.has_left and tally.last_step >= holder.step:
+                if holder.tallied and holder.tallied[-1].start == tally.first_step:
+                    holder.tallied.pop()
+                holder.tallied.append(range(tally.first_step, tally.last_step + 1))
+
+    def leave(self, ring: RingReader, has_finished: bool, kind: str | None = None) -> None:
+        """The rank puts no more in its present histories: of all kinds, or of one."""
+        for history, loans in self._loans.items():
+            if (holder := loans.holders.get(ring)) and not holder.has_left and kind in (None, history.kind):
+                holder.has_left, holder.has_finished = True, has_finished
+
+    def drop(self, reason: Reason, ring: RingReader, put_before: float = inf) -> None:
+        """Gives up so old a part of a ring, but for windows that wait for the rank's own targets."""
+        for assembly in [*self._due, *self._gathering]:
+            if assembly.held.reader is ring and assembly.held.put_at < put_before:
+                self._refuse(assembly, reason)
+        for loans in self._loans.values():
+            loans.give_back(ring, put_before)
+
+    def close(self) -> None:
+        for assembly in [*self._due, *self._gathering]:
+            self._refuse(assembly, Reason.RUN_ENDED)
+        while self._loans:
+            self._loans.popitem()[1].free_below(END)
+        self._borrower.hang_up(inf)
+        self._lender.hang_up(inf)
+
+    def lendings(self) -> list[Lending]:
+        needs_from = self._needs_from()
+        return [loans.lending(needs_from.get(loans, END), self._is_stopped) for loans in self._loans.values()]
+
+    def hear(self, news: FeederAssignment) -> None:
+        now, self._every_s = self._host.now(), news.every_s
+        self._clock_s += min(now - self._heard_at, 2 * news.every_s)
+        self._heard_at, self._is_stopped = now, news.phase is not Phase.RUNNING
+        if (news.atlas or b"") != self._atlas:
+            self._atlas, self._lenders = news.atlas or b"", {}
+            for assembly in self._gathering:
+                assembly.ask_at, assembly.pause_s = 0.0, FIRST_PAUSE_S
+        silent_since = self._clock_s - self._patience_s / 2  # so that a link is tried again in time
+        self._lender.hang_up(silent_since)
+        if not self._loans:
+            return
+        for mark in news.marks:
+            if loans := self._loans.get(mark.history):
+                loans.listed_at, loans.census.mark.below = self._clock_s, mark.below
+                self._heed(loans, mark, mark.teller == self._event_buffer.writer)
+        self._free()
+        for assembly in list(self._gathering):
+            may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
+            if may_come or not assembly.room_bytes:
+                assembly.heard_at = self._clock_s
+            elif self._clock_s > assembly.heard_at + self._patience_s:
+                self._refuse(assembly, Reason.PIECE_MISSING)
+        self._borrower.hang_up(silent_since)
+        self._tick_in(0)
+
+    @property
+    def _patience_s(self) -> float:
+        return lost_after_s(self._config, self._every_s)
+
+    def _open_port(self) -> str:
+        try:
+            return self.listen(self._lender, limit=LENDER_LINKS)
+        except OSError as error:  # it is tried again at the next put
+            self._tell("port", f"A feeder has no port at which to lend boxes ({error}): raise `ulimit -n`.")
+            return ""
+
+    def _unjoined(self) -> list[Assembly]:
+        return [each for each in (*self._due, *self._gathering) if not each.is_over]
+
+    def _needs_from(self) -> dict[Loans, int]:
+        needs_from: dict[Loans, int] = {}
+        for assembly in self._assemblies.values():
+            needs_from[assembly.loans] = min(needs_from.get(assembly.loans, END), assembly.steps[0])
+        return needs_from
+
+    def _heed(self, loans: Loans, mark: LendingMark, is_teller: bool) -> None:
+        loans.mark = mark
+        for sentence in mark.misfits if is_teller else ():
+            self._tell(sentence, sentence)
+
+    def _tell(self, subject: object, sentence: str) -> None:
+        if subject not in self._told and len(self._told) < MOST_TOLD:
+            self._told.add(subject)
+            self._event_buffer.misfits.append(sentence[:LONGEST_SENTENCE])
+
+    def _free(self) -> None:
+        needs_from = self._needs_from()
+        for history, loans in list(self._loans.items()):
+            needed = needs_from.get(loans, END)
+            # By now the leader would have named it, if another node had it too.
+            if self._clock_s > loans.listed_at + patience_s(self._every_s):
+                own = [loans.lending(needed, self._is_stopped)]
+                self._heed(loans, loans.census.count(own, self._clock_s, self._patience_s), is_teller=True)
+            loans.free_below(min(needed, loans.mark.below))
+            if loans.has_ended and loans.is_empty and needed == END:
+                del self._loans[history]
+                self._lenders.pop(history, None)
+
+    def _keep_to_half(self) -> None:
+        """Of each ring's bytes and slots. The oldest go first."""
+        by_ring: defaultdict[RingReader, list[Loans]] = defaultdict(list)
+        for loans in self._loans.values():
+            for ring in loans.holders:
+                by_ring[ring].append(loans)
+        for ring, histories in by_ring.items():
+            holders = [loans.holders[ring] for loans in histories]
+            most_bytes, most_puts = ring.room_bytes // 2, ring.geometry.slots // (2 * SLOTS_A_PUT)
+            if (
+                sum(h.nbytes for h in holders) <= most_bytes
+                and sum(len(h.loans) for h in holders) <= most_puts
+            ):
+                continue
+            spare = []
+            for loans, holder in zip(histories, holders, strict=True):
+                needed = {s for each in self._assemblies.values() if each.loans is loans for s in each.steps}
+                spare += loans.spare(holder, needed)
+            spare.sort(key=lambda loan: loan.copy.put_at if loan.copy else 0.0)
+            while spare and spare[-1].nbytes <= most_bytes and most_puts:
+                most_bytes, most_puts = most_bytes - spare.pop().nbytes, most_puts - 1
+            for loans, holder in zip(histories, holders, strict=True):
+                loans.give_back_early(holder, set(spare))
+
+    def _tick_in(self, delay_s: float) -> None:
+        if (at := self._host.now() + delay_s) < self._tick_at:
+            self._tick_at = at
+            self._host.after(delay_s, partial(self._tick, at))
+
+    def _tick(self, at: float) -> None:
+        if at != self._tick_at:
+            return  # an earlier one has taken its place
+        self._tick_at = inf
+        for _ in range(min(BEGUN_AT_ONCE, len(self._due))):
+            self._begin(self._due.popleft())
+        for assembly in list(self._gathering):
+            if assembly.take_local():
+                assembly.heard_at = self._clock_s
+            self._conclude(assembly)
+        self._grant_room()
+        now = self._host.now()
+        for assembly in list(self._gathering):
+            if assembly.room_bytes and not assembly.asking:
+                if assembly.ask_at <= now:
+                    self._ask(assembly)
+                if not assembly.asking:
+                    self._tick_in(max(FIRST_PAUSE_S, assembly.ask_at - now))
+        self._borrower.dial()
+        self._keep_to_half()
+        if self._due:
+            self._tick_in(0)
+
+    def _begin(self, assembly: Assembly) -> None:
+        if assembly.is_over:
+            return
+        put, cut, priorities = assembly.first.put, assembly.first.recipe.cut, assembly.held.priorities
+        numbers = [] if assembly.refusal else anchors.owned(cut, *split(assembly.box), put.step)
+        if assembly.refusal or math.prod(map(len, numbers)) != put.count:
+            return self._refuse(assembly, Reason.CORRUPT)
+        indices = Permutation(self._config.run.seed, put).indices(priorities.start, priorities.stop)
+        assembly.begin(anchors.corners_of(cut, numbers, indices))
+        self._gathering[assembly] = None
+        self._cramped.append(assembly)
+
+    def _grant_room(self) -> None:
+        """In turn, and only then does a put's patience begin."""
+        self._cramped = deque(each for each in self._cramped if not each.is_over)
+        while self._cramped:
+            nbytes = max(1, self._cramped[0].missing_bytes)
+            if self._borrowed_bytes and self._borrowed_bytes + nbytes > ROOM_BYTES:
+                return
+            assembly = self._cramped.popleft()
+            assembly.room_bytes, assembly.heard_at = nbytes, self._clock_s
+            self._borrowed_bytes += nbytes
+
+    def _ask(self, assembly: Assembly) -> None:
+        lenders, rows = self._lenders_of(assembly.loans), assembly.unfinished_rows()
+        near = assembly.near(lenders.boxes, rows)
+        by_address: defaultdict[str, list[Box]] = defaultdict(list)
+        for number, box in zip(near.tolist(), lenders.boxes[near].tolist(), strict=True):
+            by_address[lenders.addresses[number]].append(tuple(box))
+        # Owners that all began with the same lender would queue for its few links.
+        for address in self._host.random.sample(list(by_address), len(by_address)):
+            self._borrower.ask(address, PieceRequest(assembly, by_address[address], rows))
+        assembly.ask_at = self._host.now() + LONGEST_PAUSE_S  # unless the last answer says otherwise
+
+    def _lenders_of(self, loans: Loans) -> Lenders:
+        if loans.history not in self._lenders:
+            width = 1 + 2 * loans.cut.axes
+            listed = dict(_decode(self._atlas)).get(loans.history, [])
+            boxes = [
+                (address, unpack_rows(rows, width)) for address, rows in listed if address != self.address
+            ]
+            self._lenders[loans.history] = Lenders(
+                np.concatenate([np.empty((0, width), np.int64), *(rows for _, rows in boxes)]),
+                [address for address, rows in boxes for _ in range(len(rows))],
+            )
+        return self._lenders[loans.history]
+
+    def _review(self, assembly: Assembly) -> None:
+        """After an answer."""
+        self._conclude(assembly)
+        if not (assembly.is_over or assembly.asking):
+            assembly.ask_at = self._host.now() + assembly.pause_s
+            self._tick_in(assembly.pause_s)
+            assembly.pause_s = min(LONGEST_PAUSE_S, 2 * assembly.pause_s)
+
+    def _conclude(self, assembly: Assembly) -> None:
+        if assembly.is_over:
+            return
+        if assembly.is_covered and not assembly.refusal:
+            put, history = assembly.first.put, assembly.loans.history
+            draw = anchors.common_draw(self._config.run.seed, history.member, put.kind, put.step)
+            assembly.join(draw, anchors.gate(assembly.loans.cut, assembly.share))
+        if assembly.refusal:
+            self._refuse(assembly, assembly.refusal)
+        elif assembly.is_covered:
+            self._end(assembly)
+            self._backlog.add(assembly.held)
+            self._wake()
+
+    def _refuse(self, assembly: Assembly, reason: Reason) -> None:
+        if assembly.sentence:
+            self._tell(assembly.loans.history, assembly.sentence)
+        if not assembly.is_over:
+            self._end(assembly)
+            assembly.held.drop_unsent(reason)
+
+    def _end(self, assembly: Assembly) -> None:
+        assembly.is_over = True
+        assembly.forget_pieces()
+        self._gathering.pop(assembly, None)
+
+    def _release(self, assembly: Assembly) -> None:
+        """Its samples have left, or been dropped."""
+        self._end(assembly)
+        del self._assemblies[assembly.first]
+        self._borrowed_bytes -= assembly.room_bytes
+        if self._cramped:
+            self._tick_in(0)
+
+
+def _read_box(copy: WholeCopy, entry: PutEntry) -> tuple[Box | None, Arrays | Reason]:
+    """Where it lies, if the ring says; and its arrays, or the reason for samples that need them."""
+    cut, data = copy.recipe.cut, copy.data
+    lack = Reason.RUN_ENDED if CUT_REASONS[entry.cut_reason] is Reason.RUN_ENDED else Reason.PIECE_DROPPED
+    if isinstance(data, Reason) or len(data) < 16 * cut.axes:
+        return None, lack
+    head = struct.unpack_from(f"<{2 * cut.axes}q", data.data)
+    try:
+        sizes = cut.box_sizes(head[cut.axes :], head[: cut.axes])
+    except ValueError:
+        return None, lack
+    box = (copy.put.rank, *head[cut.axes :], *sizes) if all(sizes) else None
+    return box, copy.arrays if box and isinstance(copy.arrays, Arrays) else lack
+
+
+@lru_cache(maxsize=1024)
+def _digest(recipe: Recipe) -> int:
+    """Of all that pieces must agree in. Ghosts and attributes may differ."""
+    cut = msgspec.structs.replace(recipe.cut, ghosts=(0,) * recipe.cut.axes, along=())
+    orders = [recipe.cut.order(cut.axes + len(field.shape)) for field in recipe.fields]
+    return checksum(repr((cut, orders, recipe.fields, recipe.scalars)).encode())
+
+
+@lru_cache(maxsize=2)
+def _decode(atlas: bytes) -> Atlas:
+    return msgspec.msgpack.decode(atlas, type=Atlas) if atlas else []

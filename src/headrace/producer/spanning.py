@@ -1,0 +1,141 @@
+"""The rank's side of a kind that has a `domain`, whose samples span ranks. feeder/spanning.py has the rest.
+
+The rank copies its box and waits for nobody. Every client must do just what follows. `xxh3(bytes, seed)` is
+XXH3 of 64 bits, and integers are packed as 8 bytes, little-endian. ring/anchors.py has the arithmetic.
+
+**Schema.** Its `cut` has `"domain": [...]`, and `"coarsen": c` unless that is 1. `Cut` says what is refused.
+So are `drops.rank_weights`, a rank with no HEADRACE_START, and the same origin for two boxes of a step.
+
+**Box.** The arrays less their ghosts, at `origin`. With no cells along some axis the put has *no box*, and
+its origin is not looked at. Otherwise see `Cut.box_sizes`. Every rank puts the kind at each of its steps.
+
+**Anchors.** Along an axis of `W` cells, tile `k` begins at `min(k * tile, W - tile)`, for `k` below
+`ceil(W / tile)`. Its anchor is `xxh3(step, seed=axis) % tile` cells further on, where `axis` counts the
+tile's axes from 0. A put *owns* the tiles whose anchors lie in its box. They are its samples, in C order,
+and there may be none. Each tile of a step thus has one owner.
+
+**Draw.** With `N` tiles in the domain, and `share = min(1, keep rate * the kind's weight)`:
+
+    draw   = (xxh3(member, step, kind's bytes; seed=run.seed) >> 11) / 2**53
+    gate   = min(1, N * share)
+    wanted = Permutation.kept(share / gate) if draw < gate else 0
+    cover  = float32(min(1, 2 * gate) * afforded)
+
+`afforded` is the share of such puts that the rank has time and room for. No rank or box is in the draw, so
+ranks that are short drop the same steps. The factor of 2 is for a keep rate that reaches nodes at different
+times. If `draw < cover`, the step *begins a window*, with or without a box: it and its targets' steps are
+*awaited*. A box is copied whole if its step is awaited, until the deadline or a full ring stops that. Its own
+samples are kept only if it begins a window and is copied.
+
+**Rewinds.** Each kind counts how often it has been put at an earlier step than its last, or at the same step
+in another incarnation. No step is awaited after a new incarnation.
+
+**Entry.** One for each put, also with no box. `samples` are those that it owns, `nbytes` the bytes of the
+box's cells *without ghosts* (0 for no box), `keep_share` is `share`, `odds` is `cover`, and `box` the count
+of rewinds. A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
+a chunk of no priorities with the first `16 * axes` bytes of that, its sizes and origin, if there is room.
+Once the run has stopped nothing is copied, `wanted` is `samples`, and the reason is `run_ended`.
+"""
+
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from headrace.core.errors import HeadraceError
+from headrace.core.samples import Permutation, PutId
+from headrace.core.settings.config import Config
+from headrace.core.stored.records import Reason
+from headrace.producer.copier import Copier
+from headrace.producer.whole import Whole
+from headrace.ring import anchors
+from headrace.ring.layout import START_VARIABLE, STEPS_OF_ROOM
+from headrace.ring.writer import RingWriter, WrittenChunk
+
+MARGIN = 2  # on the gate
+_FLOAT32 = struct.Struct("<f")
+
+
+class CopiedBox(NamedTuple):
+    """What goes in a put's entry."""
+
+    wanted: int
+    kept: int
+    reason: Reason  # for those that were wanted and not kept
+    share: float
+    cover: float
+    rewinds: int
+    chunks: list[WrittenChunk]
+    done: float  # the share of the copy that there was time for
+
+
+@dataclass
+class _KindSoFar:
+    incarnation: int = 0  # of its last put
+    step: int = -1  # likewise
+    rewinds: int = 0
+    draw: float = 0.0  # that step's
+    awaited: set[int] = field(default_factory=set)
+
+
+def check_spanning(config: Config, start: int) -> None:
+    """For a declaration with a `domain`."""
+    if config.drops.rank_weights:
+        raise ValueError(
+            "Leave `drops.rank_weights` out: a sample of a kind with a `domain` has no one rank."
+        )
+    if not start:
+        raise HeadraceError(
+            f"Set {START_VARIABLE} to one number for all ranks, 1 or more, and to a higher one at each new "
+            "start of the simulation: a kind with a `domain` joins only the boxes of one start."
+        )
+
+
+class BoxCopier:
+    def __init__(self, config: Config, rank: int, writer: RingWriter, copier: Copier) -> None:
+        self._seed, self._member = config.run.seed, config.simulation.member_of(rank)
+        self._writer, self._copier = writer, copier
+        self._kinds: dict[str, _KindSoFar] = {}
+
+    def reach(self, put: PutId) -> None:
+        """Call it for every put, also one that gets no slot."""
+        kind = self._kinds.get(put.kind) or self._kinds.setdefault(put.kind, _KindSoFar())
+        if (put.incarnation, put.step) != (kind.incarnation, kind.step):
+            kind.rewinds += put.step <= kind.step
+            goes_on = put.incarnation == kind.incarnation
+            kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
+            kind.incarnation, kind.step = put.incarnation, put.step
+            kind.draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
+
+    def copy(
+        self,
+        put: PutId,
+        whole: Whole,
+        weight: float,
+        stop_at: float,
+        afforded: float = 1.0,
+        short_of: Reason = Reason.DEADLINE,
+    ) -> CopiedBox:
+        """After `reach`. `short_of` is the reason if the rank cannot afford the put."""
+        writer, kind, cut = self._writer, self._kinds[put.kind], whole.cut
+        share = min(1.0, writer.keep_rate * weight)
+        (cover,) = _FLOAT32.unpack(_FLOAT32.pack(min(1.0, MARGIN * anchors.gate(cut, share)) * afforded))
+        wanted = put.count
+        if share < 1 and wanted:
+            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, kind.draw)
+        if begins := kind.draw < cover:
+            span = cut.later_steps * cut.target_after
+            kind.awaited.update(range(put.step, put.step + span + 1, cut.target_after or 1))
+        chunks: list[WrittenChunk] = []
+        reason, done = short_of, 1.0
+        if writer.stopped:
+            wanted, reason = put.count, Reason.RUN_ENDED
+        elif whole.nbytes and put.step in kind.awaited:
+            # Boxes that wait for other nodes may take half of the room.
+            writer.grow(2 * writer.extents.in_use + STEPS_OF_ROOM * whole.room_bytes)
+            why, done = self._copier.copy_whole(whole, wanted * begins, stop_at, chunks, False)
+            reason = reason if chunks else why
+        if whole.nbytes and not chunks:
+            self._copier.copy_bytes(whole.placing, chunks)
+        return CopiedBox(
+            wanted, chunks[0].hi if chunks else 0, reason, share, cover, kind.rewinds, chunks, done
+        )
