@@ -10,6 +10,7 @@ nav:
   - Guides:
       - From the simulation:
           - Python: guides/python.md
+          - Whole fields: guides/whole-fields.md
           - C, C++ and Fortran: guides/c-and-fortran.md
           - ADIOS2 and openPMD: guides/adios2-and-openpmd.md
           - Ensembles: guides/ensembles.md

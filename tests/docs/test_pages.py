@@ -105,6 +105,14 @@ def python_guide(here):
     assert totals(here / "my-run")["offered"] == 6400
 
 
+def whole_fields(here):
+    page = Page("docs/guides/whole-fields.md")
+    page.save_files(here)
+    shell(page.block_with("headrace run"), here)
+    found = totals(here / "my-run")
+    assert (found["used"], found["dropped"]) == (59, {"no_target": 1})
+
+
 def python_guides_rollouts(here):
     declare, reserve = PYTHON.block_with("halo=6").splitlines()
     simulation = (
@@ -208,6 +216,7 @@ def sizing(here):
 WALKS = [
     *(tutorial_and_its_results, tutorials_drill, evaluation, python_guide, lightning, accelerate, readme),
     *(following, teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
+    whole_fields,
 ]
 
 

@@ -41,7 +41,10 @@ class Checks:
         compacted = range(1, archive.manifest.through.number + 1) if archive else ()
         self.segments = [*(site.compacted[number] for number in compacted), *segments]
         self._entries = [entry for segment in self.segments for entry in segment.entries]
-        self._fates = {put_id: self.ledger.fates(put_id) for put_id in self._truth.puts}
+        self._fates = {  # with the indices within each put
+            put_id: [(fate, indices - put_id.first) for fate, indices in self.ledger.fates(put_id)]
+            for put_id in self._truth.puts
+        }
         self._endings = {"used", "dropped", *["held_out"] * bool(self._config.training.held_out_share)}
         commit = self.pointer.commit
         self._history = self._truth.lineage(digest_of(self._read(commit.file))) if commit else []
@@ -60,7 +63,7 @@ class Checks:
             yield f"a step was blocked for {truth.longest_block_s:.3f} s"
         if self._site.spanning:
             yield from self._site.spanning.false_sentences(self.segments)
-        known = {PutId(*put_id) for put_id in ledger.lots()}
+        known = set(ledger._facts.puts()) if self._site.spanning else {PutId(*lot) for lot in ledger.lots()}
         for put_id in known - truth.puts.keys():
             yield f"the ledger has {put_id}, which was never put"
         open_from = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}

@@ -52,7 +52,7 @@ class FeederUplink(Receiver):
         report: Callable[[], FeederReport],
         on_news: Callable[[FeederAssignment], None],
     ) -> None:
-        """`report` is called once a heartbeat. `on_news` gets assignments that have the whole layout and atlas."""
+        """`report` is called once a heartbeat. `on_news` gets assignments that are filled in."""
         self._host, self._keepers, self._event_buffer = host, keepers, event_buffer
         self.address = ""  # where would-be children reach this receiver
         self._report, self._on_news = report, on_news
@@ -60,7 +60,8 @@ class FeederUplink(Receiver):
         self._relayed: dict[int, FeederReport] = {}
         self._relayed_bytes = 0
         self._parent: Link | None = None
-        self._lapsed: tuple[Link, FeederAssignment | None] | None = None  # with its last, filled in
+        # With the last assignment that came that way.
+        self._lapsed: tuple[Link, FeederAssignment | None] | None = None
         self._calls: dict[Link, tuple[int, float]] = {}  # unanswered: to which keeper, and at what `_lost_s`
         self._overdue: set[Link] = set()  # of those
         self._lost_s = 0.0  # the time that it has spent without a place in the tree, since it was last rooted
