@@ -1,0 +1,89 @@
+"""A put and the joining of tiles, against the same without a domain. One process; CPU times, and medians."""
+
+import statistics
+import time
+from collections.abc import Callable
+from random import Random
+from types import SimpleNamespace
+from typing import Any, cast
+
+from benchmarks.span.field import KIND, BareNode, as_put, boxes, check, nbytes_of
+from headrace.core.host import Host
+from headrace.core.stored.records import Reason
+
+PUTS = {"64 KB": (16, 32, 32), "1 MB": (64, 64, 64), "5.6 MB": (70, 140, 144), "64 MB": (256, 256, 256)}
+JOINS = {  # the domain, its splits and a tile. No seam lies on the tiles' lattice.
+    "32^3": ((400, 400, 400), (2, 2, 2), (32, 32, 32)),
+    "16^2": ((4104, 4104), (2, 2), (16, 16)),
+    "128^2": ((8200, 8200), (2, 2), (128, 128)),
+}
+
+
+def _node() -> tuple[BareNode, Callable[[], None]]:
+    """With what reads its rings, and does all that is then due."""
+    due: list[Callable[[], None]] = []
+    host = SimpleNamespace(now=lambda: 0.0, random=Random(0), after=lambda _, action: due.append(action))
+    node = BareNode(cast(Host, host))
+
+    def work() -> None:
+        node.read()
+        while due:
+            due.pop(0)()
+
+    return node, work
+
+
+def put_ratio(sizes: tuple[int, ...], steps: int) -> float:
+    """One box of eight, in tiles of 16 cells a side."""
+    plain = {"tile": (16, 16, 16)}
+    given, times_s = as_put(0, [range(size) for size in sizes]), []
+    nodes = [_node()[0] for _ in range(2)]
+    ranks = [
+        node.rank(0, 3 * nbytes_of(sizes), time.monotonic, declared)
+        for node, declared in zip(
+            nodes, (plain | {"domain": tuple(2 * n for n in sizes)}, plain), strict=True
+        )
+    ]
+    for step in range(steps):
+        for node, rank in zip(nodes, ranks, strict=True):
+            began = time.thread_time()
+            receipt = rank.put(step, KIND, given)
+            times_s.append(time.thread_time() - began)
+            if receipt.dropped:
+                raise RuntimeError(f"A put was not kept: {receipt}")
+            node.read()
+            node.spanning.close()
+            node.backlog.drop(Reason.RUN_ENDED)
+            node.settle()
+    return statistics.median(times_s[::2]) / statistics.median(times_s[1::2])
+
+
+def join_rate(domain: tuple[int, ...], splits: tuple[int, ...], tile: tuple[int, ...], spans: bool) -> float:
+    """Bytes a second, from reading the rings to the last block. All boxes lie on one node."""
+    declared: dict[str, Any] = {"tile": tile, "halo": 2, "periodic": True}
+    declared |= {"domain": domain} if spans else {"whole": True}
+    node, work = _node()
+    for number, box in enumerate(boxes(domain, splits)):
+        rank = node.rank(number, nbytes_of([len(cells) for cells in box]) + 4096, lambda: 0.0, declared)
+        rank.put(0, KIND, as_put(0, box))
+    nbytes, spent_s, began = 0, 0.0, time.thread_time()
+    work()
+    for outgoing in node.blocks():
+        nbytes, spent_s = nbytes + outgoing.nbytes, spent_s + time.thread_time() - began
+        if spans:
+            check(outgoing, declared)
+        began = time.thread_time()
+    if nbytes < nbytes_of(domain):
+        raise RuntimeError("Some tiles were not sent.")
+    return nbytes / spent_s
+
+
+def measure(steps: int) -> dict[str, Any]:
+    puts = {name: round(put_ratio(sizes, 8 * steps), 2) for name, sizes in PUTS.items()}
+    joins = {}
+    for name, case in JOINS.items():
+        pairs = [(join_rate(*case, spans=True), join_rate(*case, spans=False)) for _ in range(steps)]
+        joined, plain = (statistics.median(rates) for rates in zip(*pairs, strict=True))
+        print(f"{name}: joined {joined / 1e9:.2f} GB/s, cut {plain / 1e9:.2f}", flush=True)
+        joins[name] = round(joined / plain, 2)
+    return {"put_ratio": max(puts.values()), "puts": puts, "join_ratio": min(joins.values()), "joins": joins}
