@@ -41,7 +41,7 @@ class SpanPlan(msgspec.Struct):
 
 def trainer(plan: SpanPlan) -> None:
     """It checks every byte."""
-    import torch  # noqa: PLC0415
+    import torch
 
     model, cells = torch.nn.Linear(1, 1), [range(size) for size in plan.domain]
     training = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01))

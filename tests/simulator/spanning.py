@@ -89,15 +89,13 @@ class SpanningLoop(MeshLoop):
         self._story, self._turns = story, count(0 if story.is_calm else story.furthest)
         self._rank.writer.note_start(1)
         self._rank.declare(KIND, declare(**story.case.declared))
-        self._is_new = True
 
     def _put_step(self, count: int) -> None:
         story, turn = self._story, next(self._turns)
         story.furthest = max(story.furthest, turn)
         attempt, self.step = story.step_at(turn)
-        for earlier in range(attempt + 1) if self._is_new else ():  # as if it had been through the rewinds
-            self._rank._box_copier.reach(PutId(0, -1 - earlier, self.step, KIND, 0)) if earlier else None
-        self._is_new = False
+        if self._rank.step is None:  # as if it had been through the rewinds
+            self._rank._box_copier._kinds[KIND].rewinds = attempt
         super()._put_step(count)
         for call in cases.calls(story.case, self._rank.rank, attempt, self.step):
             self._put_box(attempt, call)

@@ -1,6 +1,7 @@
 """Samples that span ranks, when feeders fail, rings fill, and boxes do not fit."""
 
 from dataclasses import replace
+from itertools import count
 from random import Random
 
 import numpy as np
@@ -58,10 +59,13 @@ def test_an_heir_does_not_lend_what_the_rank_has_written_over():
     for node in range(4):
         play.nodes.replace_feeder(node)
     play.nodes.leader, play.nodes.reports = AtlasMaker(), {}  # which knows no mark
-    play.nodes.run(0.3)
+    play.nodes.run(0.26)
+    play.nodes.has_leader = False
+    play.nodes.run(0.5)
     for feeder in play.nodes.feeders:
         (loans,) = feeder.spanning._loans.values()
         assert not len(loans.boxes_of(0)) and loans.lack(0) == "piece_dropped"
+    play.nodes.has_leader = True
     assert play.finish() == {"sent": 8}
 
 
@@ -119,7 +123,7 @@ def test_a_cut_between_two_feeders_costs_only_the_samples_that_cross_it():
 def test_boxes_that_only_others_need_leave_half_of_the_ring_to_the_rank():
     nodes = Nodes(2)
     declared = tiles((64,), (32,))
-    slow, other = (nodes.rank(n, n, ring_bytes=(1 << 20, 8192)[n], **declared) for n in range(2))
+    slow, other = (nodes.rank(n, n, ring_bytes=(1 << 20, 32768)[n], **declared) for n in range(2))
     nodes.feeders[0].is_sending = False  # so the mark stands still
     for step in range(100):
         slow.put(step, KIND, {"origin": (0,), "u": np.zeros((32, 4))})
@@ -325,3 +329,32 @@ def test_the_cell_that_is_named_is_the_first_that_is_not_in_one_box(seed):
     for cell in map(tuple, np.argwhere(counts != 1)[:1].tolist()):
         assert f"{'overlap in' if counts[cell] else 'no box has'} the cell {cell}" in said
     assert bool(said) == (counts != 1).any()
+
+
+@pytest.mark.parametrize("later", [{}, PAIR], ids=["alone", "pairs"])
+def test_ranks_that_can_afford_different_shares_drop_the_same_steps(later):
+    """If each of 16 drew for itself, next to no field would be whole."""
+    nodes, steps, declared = Nodes(4), 400, whole(16 * 8, **later)
+    ranks = [nodes.rank(n, n % 4, **declared) for n in range(16)]
+    for rank in ranks:
+        kind = rank._draws.begin_kind(KIND, rank.kinds.declared[KIND].cut)
+        kind.share = 0.5 + rank.rank / 40
+        rank._draws._fitting = lambda *_, share=kind.share: (share, 1.0)
+    for step in range(steps):
+        for rank in ranks:
+            rank.put(step, KIND, {"origin": (8 * rank.rank,), "u": np.zeros(8)})
+        nodes.run(0.05)
+    nodes.run(2)
+    (chance,) = set(nodes.chances.values())
+    assert chance == pytest.approx(1 - 0.5**0.5 if later else 0.5)
+    assert set(nodes.totals()) <= {"sent", "deadline", "piece_dropped", "waiting"}
+    assert nodes.totals()["sent"] / chance == pytest.approx(steps, rel=0.2)
+
+
+def test_a_rank_that_is_short_of_time_copies_its_box_before_its_other_kinds():
+    ticks = count()
+    rank = Nodes(1).rank(0, 0, 64 << 20, 4096, now=lambda: 0.002 * next(ticks), **whole(8))
+    for step in range(12):
+        others = [rank.put(step, "rows", {"x": np.zeros((4, 4))}) for _ in range(60)]
+        box = rank.put(step, KIND, {"u": np.zeros(8)})
+        assert any("deadline" in each.dropped for each in others) and (box.kept or step < 2)

@@ -8,6 +8,7 @@ import math
 from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 import numpy as np
 
@@ -34,6 +35,7 @@ class BoxLoan:
     arrays: Arrays | Reason  # or why there are none
     nbytes: int  # in the ring
     cover: float  # see producer/spanning.py
+    read_at: float
 
 
 @dataclass(eq=False)
@@ -133,10 +135,11 @@ class Loans:
             while holder.loans and (copy := holder.loans[0].copy) and copy.put_at < put_before:
                 _give_back(holder, holder.loans.popleft())
 
-    def spare(self, holder: Holder, needed: Container[int]) -> list[BoxLoan]:
+    def spare(self, holder: Holder, needed: Container[int], read_before: float) -> list[BoxLoan]:
         """Those that only other nodes can want: the holder's windows have gone past them."""
         before = holder.step - self.cut.later_steps * self.cut.target_after
-        return [loan for loan in holder.loans if loan.step < before and loan.step not in needed]
+        old = takewhile(lambda loan: loan.step < before and loan.read_at < read_before, holder.loans)
+        return [loan for loan in old if loan.step not in needed]
 
     def give_back_early(self, holder: Holder, loans: set[BoxLoan]) -> None:
         early = [loan for loan in holder.loans if loan in loans]

@@ -8,7 +8,8 @@ Nothing is marked as sent before that, so a feeder that inherits the rings simpl
 Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds
 keep that finite. A feeder borrows ROOM_BYTES at a time, or one put's worth. It gives a put up if no new piece
 comes for the whole patience, though all ranks have left its steps. And boxes that only other nodes can want
-take at most half of a ring. The clock stands still while the leader is not heard, since the atlas does too.
+take at most half of a ring, once they have waited for half the patience. The patience does not run while the
+leader is not heard, since the atlas stands still too.
 
 journal/spanning.md has the other designs.
 """
@@ -133,7 +134,7 @@ class Spanning:
         copy.hold()
         if not nbytes:
             copy.free_data()
-        loans.add(ring, BoxLoan(put.step, copy, arrays, nbytes, entry.odds), box, cells)
+        loans.add(ring, BoxLoan(put.step, copy, arrays, nbytes, entry.odds, self._host.now()), box, cells)
         if held:
             self._assemblies[copy] = assembly = Assembly(loans, copy, held, box or (), entry.keep_share)
             assembly.refusal = None if nbytes else Reason.CORRUPT
@@ -248,7 +249,11 @@ class Spanning:
                 self._lenders.pop(history, None)
 
     def _keep_to_half(self) -> None:
-        """Of each ring's bytes and slots. The oldest go first."""
+        """Of each ring's bytes and slots. The oldest go first.
+
+        This is for a mark that stands still. A ring that is merely small must fill, so that its rank keeps
+        fewer steps, by a draw that is in their chance.
+        """
         by_ring: defaultdict[RingReader, list[Loans]] = defaultdict(list)
         for loans in self._loans.values():
             for ring in loans.holders:
@@ -264,7 +269,7 @@ class Spanning:
             spare = []
             for loans, holder in zip(histories, holders, strict=True):
                 needed = {s for each in self._assemblies.values() if each.loans is loans for s in each.steps}
-                spare += loans.spare(holder, needed)
+                spare += loans.spare(holder, needed, self._host.now() - self._patience_s / 2)
             spare.sort(key=lambda loan: loan.copy.put_at if loan.copy else 0.0)
             while spare and spare[-1].nbytes <= most_bytes and most_puts:
                 most_bytes, most_puts = most_bytes - spare.pop().nbytes, most_puts - 1

@@ -19,13 +19,18 @@ and there may be none. Each tile of a step thus has one owner.
     draw   = (xxh3(member, step, kind's bytes; seed=run.seed) >> 11) / 2**53
     gate   = min(1, N * share)
     wanted = Permutation.kept(share / gate) if draw < gate else 0
-    cover  = float32(min(1, 2 * gate) * afforded)
+    cover  = min(1, 2 * gate)
+    copied = 1 - (1 - cover) ** (1 + K)                       # of the steps, with K targets
+    cover  = 1 - (1 - afforded * copied) ** (1 / (1 + K))     # only if afforded < 1
+    cover  = float32(cover)
 
-`afforded` is the share of such puts that the rank has time and room for. No rank or box is in the draw, so
-ranks that are short drop the same steps. The factor of 2 is for a keep rate that reaches nodes at different
-times. If `draw < cover`, the step *begins a window*, with or without a box: it and its targets' steps are
-*awaited*. A box is copied whole if its step is awaited, until the deadline or a full ring stops that. Its own
-samples are kept only if it begins a window and is copied.
+`afforded` is the kind's share of time and room in draws.py. There the kind is spared, is one piece, has no
+span, and asks for `copied` of each box. No rank or box is in the draw, so ranks that are short drop the same
+steps. The factor of 2 is for a keep rate that reaches nodes at different times. If `draw < cover`, the step
+*begins a window*, with or without a box: it and its targets' steps are *awaited*. A box is copied whole if
+its step is awaited and `1 + K` of it fit in the ring, until the deadline or a full ring stops that. Its own
+samples are kept only if it begins a window and is copied. The feeder works `chance` out from the least
+`cover`.
 
 **Rewinds.** Each kind counts how often it has been put at an earlier step than its last, or at the same step
 in another incarnation. No step is awaited after a new incarnation.
@@ -38,14 +43,16 @@ Once the run has stopped nothing is copied, `wanted` is `samples`, and the reaso
 """
 
 import struct
+from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import Permutation, PutId
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Reason
 from headrace.producer.copier import Copier
+from headrace.producer.draws import Draws, KindDraws
+from headrace.producer.outline import Outline
 from headrace.producer.whole import Whole
 from headrace.ring import anchors
 from headrace.ring.layout import START_VARIABLE, STEPS_OF_ROOM
@@ -53,19 +60,6 @@ from headrace.ring.writer import RingWriter, WrittenChunk
 
 MARGIN = 2  # on the gate
 _FLOAT32 = struct.Struct("<f")
-
-
-class CopiedBox(NamedTuple):
-    """What goes in a put's entry."""
-
-    wanted: int
-    kept: int
-    reason: Reason  # for those that were wanted and not kept
-    share: float
-    cover: float
-    rewinds: int
-    chunks: list[WrittenChunk]
-    done: float  # the share of the copy that there was time for
 
 
 @dataclass
@@ -91,51 +85,58 @@ def check_spanning(config: Config, start: int) -> None:
 
 
 class BoxCopier:
-    def __init__(self, config: Config, rank: int, writer: RingWriter, copier: Copier) -> None:
+    def __init__(self, config: Config, rank: int, writer: RingWriter, copier: Copier, draws: Draws) -> None:
         self._seed, self._member = config.run.seed, config.simulation.member_of(rank)
-        self._writer, self._copier = writer, copier
-        self._kinds: dict[str, _KindSoFar] = {}
+        self._writer, self._copier, self._draws = writer, copier, draws
+        self._kinds: defaultdict[str, _KindSoFar] = defaultdict(_KindSoFar)
 
-    def reach(self, put: PutId) -> None:
-        """Call it for every put, also one that gets no slot."""
-        kind = self._kinds.get(put.kind) or self._kinds.setdefault(put.kind, _KindSoFar())
+    def decide(
+        self, put: PutId, draws: KindDraws, outline: Outline, share: float
+    ) -> tuple[int, int, float, int]:
+        """For every put. Returns the priorities that are wanted and allowed, its cover, and its rewinds."""
+        kind, cut = self._kinds[put.kind], draws.cut
+        assert cut
         if (put.incarnation, put.step) != (kind.incarnation, kind.step):
             kind.rewinds += put.step <= kind.step
             goes_on = put.incarnation == kind.incarnation
             kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
             kind.incarnation, kind.step = put.incarnation, put.step
             kind.draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
+        wanted, cover, states = put.count, min(1.0, MARGIN * anchors.gate(cut, share)), 1 + cut.later_steps
+        if share < 1 and wanted:
+            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, kind.draw)
+        copied = 1 - (1 - cover) ** states
+        self._draws.ask(draws, outline, copied, 1)
+        if draws.share < 1:
+            cover = 1 - (1 - draws.share * copied) ** (1 / states)
+        (cover,) = _FLOAT32.unpack(_FLOAT32.pack(cover))
+        if kind.draw >= cover:
+            return wanted, 0, cover, kind.rewinds
+        kind.awaited.update([put.step + later * cut.target_after for later in range(states)])
+        return wanted, wanted, cover, kind.rewinds
 
     def copy(
         self,
         put: PutId,
         whole: Whole,
-        weight: float,
+        allowed: int,
+        reason: Reason,
         stop_at: float,
-        afforded: float = 1.0,
-        short_of: Reason = Reason.DEADLINE,
-    ) -> CopiedBox:
-        """After `reach`. `short_of` is the reason if the rank cannot afford the put."""
-        writer, kind, cut = self._writer, self._kinds[put.kind], whole.cut
-        share = min(1.0, writer.keep_rate * weight)
-        (cover,) = _FLOAT32.unpack(_FLOAT32.pack(min(1.0, MARGIN * anchors.gate(cut, share)) * afforded))
-        wanted = put.count
-        if share < 1 and wanted:
-            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, kind.draw)
-        if begins := kind.draw < cover:
-            span = cut.later_steps * cut.target_after
-            kind.awaited.update(range(put.step, put.step + span + 1, cut.target_after or 1))
-        chunks: list[WrittenChunk] = []
-        reason, done = short_of, 1.0
-        if writer.stopped:
-            wanted, reason = put.count, Reason.RUN_ENDED
-        elif whole.nbytes and put.step in kind.awaited:
-            # Boxes that wait for other nodes may take half of the room.
-            writer.grow(2 * writer.extents.in_use + STEPS_OF_ROOM * whole.room_bytes)
-            why, done = self._copier.copy_whole(whole, wanted * begins, stop_at, chunks, False)
-            reason = reason if chunks else why
-        if whole.nbytes and not chunks:
-            self._copier.copy_bytes(whole.placing, chunks)
-        return CopiedBox(
-            wanted, chunks[0].hi if chunks else 0, reason, share, cover, kind.rewinds, chunks, done
-        )
+        chunks: list[WrittenChunk],
+    ) -> tuple[int, Reason, float]:
+        """`reason` is that of a lost draw. Returns what is kept, why no more is, and the bytes copied."""
+        writer, done = self._writer, 0.0
+        if not whole.nbytes:
+            return 0, reason, 0.0
+        if reason is not Reason.RUN_ENDED and put.step in self._kinds[put.kind].awaited:
+            why = Reason.RING_FULL
+            if whole.room_bytes * (1 + whole.cut.later_steps) <= writer.most_bytes:
+                # Boxes that wait for other nodes may take half of the room.
+                writer.grow(2 * writer.extents.in_use + STEPS_OF_ROOM * whole.room_bytes)
+                why, done = self._copier.copy_whole(whole, allowed, stop_at, chunks, False)
+                self._draws.was_cut |= not chunks
+            if chunks:
+                return allowed, reason, whole.room_bytes
+            reason = why
+        self._copier.copy_bytes(whole.placing, chunks)
+        return 0, reason, whole.room_bytes * done
