@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 from benchmarks.span.field import KIND, BareNode, as_put, boxes, check, nbytes_of
+from headrace.core.columns import checksum
 from headrace.core.host import Host
 from headrace.core.stored.records import Reason
 
@@ -58,8 +59,11 @@ def put_ratio(sizes: tuple[int, ...], steps: int) -> float:
     return statistics.median(times_s[::2]) / statistics.median(times_s[1::2])
 
 
-def join_rate(domain: tuple[int, ...], splits: tuple[int, ...], tile: tuple[int, ...], spans: bool) -> float:
-    """Bytes a second, from reading the rings to the last block. All boxes lie on one node."""
+def join_rate(
+    case: tuple[tuple[int, ...], ...], spans: bool, is_checked: bool = False
+) -> tuple[float, list[int]]:
+    """Bytes a second from reading the rings to the last block, and the blocks' checksums. It is one node."""
+    (domain, splits, tile), checks = case, []
     declared: dict[str, Any] = {"tile": tile, "halo": 2, "periodic": True}
     declared |= {"domain": domain} if spans else {"whole": True}
     node, work = _node()
@@ -70,19 +74,28 @@ def join_rate(domain: tuple[int, ...], splits: tuple[int, ...], tile: tuple[int,
     work()
     for outgoing in node.blocks():
         nbytes, spent_s = nbytes + outgoing.nbytes, spent_s + time.thread_time() - began
-        if spans:
+        checks.append(checksum(*outgoing.parts))
+        if is_checked:
             check(outgoing, declared)
         began = time.thread_time()
     if nbytes < nbytes_of(domain):
         raise RuntimeError("Some tiles were not sent.")
-    return nbytes / spent_s
+    return nbytes / spent_s, checks
 
 
 def measure(steps: int) -> dict[str, Any]:
     puts = {name: round(put_ratio(sizes, 8 * steps), 2) for name, sizes in PUTS.items()}
     joins = {}
     for name, case in JOINS.items():
-        pairs = [(join_rate(*case, spans=True), join_rate(*case, spans=False)) for _ in range(steps)]
+        _, right = join_rate(
+            case, spans=True, is_checked=True
+        )  # which empties the caches, so it is not timed
+        pairs = []
+        for _ in range(steps):
+            rate, checks = join_rate(case, spans=True)
+            if checks != right:
+                raise RuntimeError("A block is wrong.")
+            pairs.append((rate, join_rate(case, spans=False)[0]))
         joined, plain = (statistics.median(rates) for rates in zip(*pairs, strict=True))
         print(f"{name}: joined {joined / 1e9:.2f} GB/s, cut {plain / 1e9:.2f}", flush=True)
         joins[name] = round(joined / plain, 2)

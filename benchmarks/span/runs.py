@@ -55,7 +55,7 @@ def overload(folder: Path, seconds: float) -> dict[str, Any]:
     folder.mkdir()
     nodes = tuple(range(math.prod(SPLITS)))
     plan = SpanPlan(str(folder), OVERLOADED, SPLITS, round(seconds / STEP_S), STEP_S, OVERLOAD * STEP_S)
-    settings = {"simulation": {"ranks": len(nodes)}, "training": {"replay_share": 0.0}}
+    settings = {"simulation": {"ranks": len(nodes), "ring_mb": 64}, "training": {"replay_share": 0.0}}
     with ExitStack() as stack:
         run = stack.enter_context(
             headrace.LocalRun(

@@ -69,6 +69,18 @@ def cutting(_):
 
 
 @tiny
+def span(_):
+    module("span.copying", PUTS={"small": (16, 16, 16)}, JOINS={"small": ((40, 40), (2, 2), (16, 16))})
+    module("span.lenders", DOMAIN=(8, 8, 8), SPLITS=(2, 2, 2))
+    sizes = {"GATHERED": (8, 8), "SLABS": (2, 1), "OVERLOADED": (8, 8), "SPLITS": (2, 1)}
+    module("span.runs", **sizes, FEEDER_PROCESSES=1, STEP_S=0.1, PAUSE_S=0.2, PAUSE_EVERY_S=1.0)
+    result = main("span", "--steps 1 --seconds 1")
+    assert all(
+        result[key] > 0 for key in ("put_ratio", "join_ratio", "gather_ratio", "whole_share", "max_sockets")
+    )
+
+
+@tiny
 def fanout(_):
     runs = module("fanout.runs", SETTLE_S=0, PACES={"first": "fast", "second": "slow"}, FAULTS=("paused",))
     with patch.object(runs.Site, "watch", lambda *_: (0, time.monotonic())):  # a short window may be empty

@@ -166,7 +166,7 @@ def test_a_feeder_borrows_only_so_much_at_a_time_and_waiting_for_that_takes_no_p
         feeder.is_sending = False
     play.steps(range(40))
     play.nodes.run(60)
-    assert all(feeder.backlog.load < 2 * 10_000 for feeder in play.nodes.feeders)
+    assert all(feeder.backlog.load < 3 * 10_000 for feeder in play.nodes.feeders)
     assert sum(feeder.spanning.bytes_due_before(60) for feeder in play.nodes.feeders) > 30 * 8192
     for feeder in play.nodes.feeders:
         feeder.is_sending = True

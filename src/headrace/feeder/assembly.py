@@ -14,12 +14,13 @@ from headrace.core.columns import Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box, LentBox
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
-from headrace.feeder.joiner import Joiner, Patch
+from headrace.feeder.joiner import Joiner, TilePatch
 from headrace.feeder.loans import Loans
-from headrace.feeder.pieces import Piece, pieces_of, shape_of, touching
+from headrace.feeder.pieces import TilePiece, pieces_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
 
 FIRST_PAUSE_S = 0.01
+TILE_BYTES = 24  # for each step: its missing cells, its signature and its row in a piece
 
 
 class Assembly:
@@ -36,9 +37,9 @@ class Assembly:
         self.asking: set[str] = set()  # the lenders that have yet to answer
         self.ask_at, self.pause_s = 0.0, FIRST_PAUSE_S  # for the next round of requests
         self.corners: Indices = np.empty((0, cut.axes), np.int64)  # a row for each tile, once it has begun
-        self._seen_changes = -1  # of `loans`
+        self._seen_puts = -1  # of its steps, on this node
         self._have: set[tuple[int, Box]] = set()  # with their steps
-        self._patches: dict[int, list[Patch]] = {step: [] for step in self.steps}
+        self._patches: dict[int, list[TilePatch]] = {step: [] for step in self.steps}
         self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
         self._cover = 1.0  # the least of the first step's boxes
         self._missing: dict[int, Indices] = {}  # by step: each tile's cells that no piece has yet
@@ -57,26 +58,34 @@ class Assembly:
         return self._missing_cells <= 0
 
     @property
-    def missing_bytes(self) -> int:
-        return self._missing_cells * self.first.recipe.cell_bytes // self._cut.cube_cells
+    def needed_bytes(self) -> int:
+        """For the cells that it still lacks, and for keeping track of its tiles."""
+        cells_bytes = max(0, self._missing_cells) * self.first.recipe.cell_bytes // self._cut.cube_cells
+        return cells_bytes + self.corners.nbytes + TILE_BYTES * len(self.corners) * len(self.steps)
 
     def take_local(self) -> bool:
         """Takes what the node's own ranks have put. Returns whether anything was new."""
-        if self._seen_changes == self.loans.changes:
+        if self._seen_puts == (puts := self.loans.puts_in(self.steps)):
             return False
-        self._seen_changes, had = self.loans.changes, len(self._have)
+        self._seen_puts, had = puts, len(self._have)
         for step in self.steps:
             rows = np.flatnonzero(self._missing[step])
             boxes = self.loans.boxes_of(step)
-            for box in map(tuple, boxes[self.near(boxes, rows)].tolist()) if len(rows) else ():
-                if (step, box) not in self._have and not self.refusal:
-                    self._take_box(step, box)
+            for box in self._own_first(boxes[self.near(boxes, rows)]) if len(rows) else ():
+                if (step, box) not in self._have and len(rows) and not self.refusal:
+                    self._take_box(step, box, rows)
+                    rows = np.flatnonzero(self._missing[step])
             if not self.refusal and self._missing[step].any():
                 self.refusal = self.loans.lack(step)
         return len(self._have) > had
 
-    def _take_box(self, step: int, box: Box) -> None:
-        loan, pieces = self.loans.find(step, box), list(pieces_of(self.first.recipe, box, self.corners))
+    def _own_first(self, boxes: Indices) -> list[Box]:
+        """It has most tiles whole, and the others are then held only against the rest."""
+        return sorted(map(tuple, boxes.tolist()), key=self.box.__ne__)
+
+    def _take_box(self, step: int, box: Box, rows: Indices) -> None:
+        found = pieces_of(self.first.recipe, box, self.corners.take(rows, 0))
+        loan, pieces = self.loans.find(step, box), [each._replace(rows=rows[each.rows]) for each in found]
         if not (loan and pieces):
             self._have.add((step, box))
         elif isinstance(loan.arrays, Reason):
@@ -84,7 +93,7 @@ class Assembly:
         elif loan.copy:
             self.first.add_target(loan.copy)
             scalars = b"".join(each.tobytes() for each in loan.arrays.scalars)
-            patches = [Patch(piece, box, loan.copy.recipe, loan.arrays) for piece in pieces]
+            patches = [TilePatch(piece, box, loan.copy.recipe, loan.arrays) for piece in pieces]
             self.add(LentBox(step, box, scalars, loan.cover, []), patches)
 
     def unfinished_rows(self) -> Indices:
@@ -92,9 +101,9 @@ class Assembly:
 
     def near(self, boxes: Indices, rows: Indices) -> Indices:
         """The numbers of those boxes that may have cells of these tiles."""
-        corners = self.corners[rows]
-        least = corners.min(0)
-        lengths = (corners.max(0) - least + self._cut.padded_tile).tolist()
+        corners = self.corners.take(rows, 0).T.copy()
+        least = corners.min(1)
+        lengths = (corners.max(1) - least + self._cut.padded_tile).tolist()
         return np.flatnonzero(touching(self._cut, boxes, least - self._cut.halo, lengths))
 
     def to_ask(self, boxes: list[Box], rows: Indices) -> tuple[list[tuple[int, Box]], Indices]:
@@ -104,14 +113,17 @@ class Assembly:
             steps = [step for step in self.steps if (step, box) not in self._have]
             if steps and is_touched is not None:
                 its = touching(
-                    self._cut, np.array(box), self.corners[rows] - self._cut.halo, self._cut.padded_tile
+                    self._cut,
+                    np.array(box),
+                    self.corners.take(rows, 0) - self._cut.halo,
+                    self._cut.padded_tile,
                 )
                 is_touched |= its
                 steps = steps if its.any() else []
             wanted += [(step, box) for step in steps]
         return wanted, rows if is_touched is None else rows[is_touched]
 
-    def unpack(self, lent: LentBox, rows: Indices, payload: Bytes, at: int) -> tuple[list[Patch], int]:
+    def unpack(self, lent: LentBox, rows: Indices, payload: Bytes, at: int) -> tuple[list[TilePatch], int]:
         """With where the next box begins. Raises ValueError if it is no answer to what was asked."""
         cut, patches = self._cut, []
         if lent.step not in self._patches or len(lent.box) != len(self.box):
@@ -119,7 +131,7 @@ class Assembly:
         for packed, where, extent in ((piece.rows, piece.at, piece.extent) for piece in lent.pieces):
             if any(a + n > most for a, n, most in zip(where, extent, cut.padded_tile, strict=True)):
                 raise ValueError("a piece leaves its tile")
-            patch = Patch(Piece(rows.take(np.frombuffer(packed, "<i8")), where, extent), lent.box)
+            patch = TilePatch(TilePiece(rows.take(np.frombuffer(packed, "<i8")), where, extent), lent.box)
             for field in self.first.recipe.fields:
                 shape = len(patch.piece.rows), *shape_of(cut, field, extent)
                 patch.sent.append(as_raw(np.ndarray(shape, field.dtype, payload, at)))
@@ -127,7 +139,7 @@ class Assembly:
             patches.append(patch)
         return patches, at
 
-    def add(self, lent: LentBox, patches: list[Patch]) -> bool:
+    def add(self, lent: LentBox, patches: list[TilePatch]) -> bool:
         """All of one box's pieces. Returns whether it is new."""
         step, rank = lent.step, lent.box[0]
         if (step, lent.box) in self._have or self.refusal:

@@ -14,7 +14,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Message, Pieces, WantMorePieces, WantPieces
 from headrace.core.messages.pieces import Box
 from headrace.feeder.assembly import Assembly
-from headrace.feeder.joiner import Patch
+from headrace.feeder.joiner import TilePatch
 
 BORROWER_LINKS = 16
 
@@ -29,11 +29,11 @@ class PieceRequest:
 
 
 @dataclass(slots=True)
-class _Call:
+class _LenderCall:
     address: str
     requests: deque[PieceRequest]  # the first has been sent
     heard_at: float
-    patches: list[Patch] = field(default_factory=list)  # of a box whose last page has yet to come
+    patches: list[TilePatch] = field(default_factory=list)  # of a box whose last page has yet to come
 
 
 class Borrower(Receiver):
@@ -41,7 +41,7 @@ class Borrower(Receiver):
         """`on_news` is told of each assembly that has become covered or refused, or has had all answers."""
         self._host, self._clock, self._on_news = host, clock, on_news
         self._waiting: dict[str, deque[PieceRequest]] = {}  # by address, the oldest first
-        self._calls: dict[Link, _Call] = {}
+        self._calls: dict[Link, _LenderCall] = {}
 
     def ask(self, address: str, request: PieceRequest) -> None:
         """Call `dial` after the last."""
@@ -53,7 +53,7 @@ class Borrower(Receiver):
             called = {call.address for call in self._calls.values()}
             if (address := next((each for each in self._waiting if each not in called), None)) is None:
                 return
-            call = _Call(address, self._waiting.pop(address), self._clock())
+            call = _LenderCall(address, self._waiting.pop(address), self._clock())
             if want := self._next_want(call):
                 link = self._host.dial(address, self, bulk=True)
                 self._calls[link] = call
@@ -97,7 +97,7 @@ class Borrower(Receiver):
             self._finish_request(call)
         self.dial()
 
-    def _take(self, call: _Call, message: Pieces, payload: Bytes) -> None:
+    def _take(self, call: _LenderCall, message: Pieces, payload: Bytes) -> None:
         request, at = call.requests[0], 0
         if (assembly := request.assembly).is_over:
             return
@@ -110,7 +110,7 @@ class Borrower(Receiver):
                 if assembly.add(lent, patches):
                     assembly.heard_at = call.heard_at
 
-    def _next_want(self, call: _Call) -> WantPieces | None:
+    def _next_want(self, call: _LenderCall) -> WantPieces | None:
         while call.requests:
             request = call.requests[0]
             if not (assembly := request.assembly).is_over:
@@ -121,7 +121,7 @@ class Borrower(Receiver):
             self._finish_request(call)
         return None
 
-    def _finish_request(self, call: _Call) -> None:
+    def _finish_request(self, call: _LenderCall) -> None:
         assembly, call.patches = call.requests.popleft().assembly, []
         assembly.asking.discard(call.address)
         if not assembly.asking:

@@ -15,7 +15,7 @@ import numpy as np
 from headrace.core.columns import Array, Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box
 from headrace.feeder.cutter import LARGE_BYTES, Arrays
-from headrace.feeder.pieces import Piece, PieceReader, shape_of
+from headrace.feeder.pieces import PieceReader, TilePiece, shape_of
 from headrace.feeder.slabs import SLAB_BYTES, interleave, resident
 from headrace.ring.declaration import Recipe
 
@@ -24,10 +24,10 @@ PASTES_AT_ONCE = 256
 
 
 @dataclass(slots=True)
-class Patch:
+class TilePatch:
     """A piece, and where its cells are: in a box on this node, or in arrays that a lender sent."""
 
-    piece: Piece
+    piece: TilePiece
     box: Box
     recipe: Recipe | None = None  # the box's own, whose ghosts may differ
     arrays: Arrays | None = None
@@ -40,13 +40,13 @@ class Patch:
         if self.recipe is None or self.arrays is None:
             return [cells[first:stop] for cells in self.sent]
         self.reader = self.reader or PieceReader(self.recipe, self.arrays, self.box, self.piece)
-        return self.reader.take(corners[self.piece.rows[first:stop]])
+        return self.reader.take(corners.take(self.piece.rows[first:stop], 0))
 
 
 class JoinedState:
     """One step of a put's tiles."""
 
-    def __init__(self, recipe: Recipe, corners: Indices, patches: list[Patch]) -> None:
+    def __init__(self, recipe: Recipe, corners: Indices, patches: list[TilePatch]) -> None:
         self._recipe, self._corners, cut = recipe, corners, recipe.cut
         self._main: PieceReader | None = None
         if math.prod(cut.padded_tile) * recipe.cell_bytes <= LARGE_BYTES and cut.coarsen == 1:
@@ -59,7 +59,7 @@ class JoinedState:
         self._numbers = np.repeat(np.arange(len(patches)), counts)[order]
         self._within = order - (counts.cumsum() - counts)[self._numbers]
 
-    def _choose_main(self, patches: list[Patch]) -> list[Patch]:
+    def _choose_main(self, patches: list[TilePatch]) -> list[TilePatch]:
         """Returns the patches that are left."""
         cut, cells = self._recipe.cut, dict[Box, int]()
         for patch in patches:
@@ -71,7 +71,7 @@ class JoinedState:
             return patches
         main, zeros = next(patch for patch in patches if patch.box == box), (0,) * cut.axes
         assert main.recipe and main.arrays
-        whole = Piece(main.piece.rows, zeros, cut.padded_tile, zeros)
+        whole = TilePiece(main.piece.rows, zeros, cut.padded_tile, zeros)
         self._main = PieceReader(main.recipe, main.arrays, box, whole)
         return [patch for patch in patches if patch.box != box or any(patch.piece.shift)]
 
@@ -104,7 +104,7 @@ class JoinedState:
                 yield
         return tiles
 
-    def _places(self, piece: Piece) -> list[tuple[slice, ...]]:
+    def _places(self, piece: TilePiece) -> list[tuple[slice, ...]]:
         cut, unit = self._recipe.cut, self._recipe.cut.coarsen
         cells = [slice(at // unit, (at + n) // unit) for at, n in zip(piece.at, piece.extent, strict=True)]
         return [cut.as_put((*cells, *(slice(None) for _ in each.shape))) for each in self._recipe.fields]
@@ -114,7 +114,12 @@ class Joiner:
     """Stands in for a `Cutter`. Its rows are the put's priorities from `first`."""
 
     def __init__(
-        self, recipe: Recipe, first: int, corners: Indices, patches: list[list[Patch]], scalars: list[bytes]
+        self,
+        recipe: Recipe,
+        first: int,
+        corners: Indices,
+        patches: list[list[TilePatch]],
+        scalars: list[bytes],
     ) -> None:
         """`patches` and `scalars` are by step."""
         self._first, self._corners = first, corners

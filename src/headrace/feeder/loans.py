@@ -55,6 +55,7 @@ class Holder:
 class LentStep:
     boxes: dict[Box, BoxLoan] = field(default_factory=dict)
     holders: set[Holder] = field(default_factory=set)
+    puts: int = 0
     cells: int = 0
     signature: int = 0
     unplaced: Reason | None = None  # why a box, of which nothing else is known, was not copied
@@ -75,7 +76,6 @@ class Loans:
         self.mark = LendingMark(history)
         self.census = Census(history)  # for as long as the leader keeps none
         self.listed_at = now  # when it last did, by the clock of spanning.py
-        self.changes = 0  # how many puts have come
         self._steps: dict[int, LentStep] = {}
         self._freed_below = 0
         self._last_layouts: deque[bytes] = deque(maxlen=2)  # of the steps that were freed last
@@ -97,16 +97,20 @@ class Loans:
         if (step := self._steps.get(loan.step)) is None:
             step = self._steps[loan.step] = LentStep()
         step.holders.add(holder)
-        step.cells += cells
+        step.puts, step.cells = step.puts + 1, step.cells + cells
         step.is_after_stop |= loan.arrays is Reason.RUN_ENDED
         if box:
             step.boxes[box], step._layout = loan, None
             step.signature = (step.signature + signature(*split(box))) % WRAP
         elif cells and isinstance(loan.arrays, Reason):
             step.unplaced = loan.arrays
-        self.changes += 1
         if len(self._steps) > MOST_STEPS:
             self.free_below(min(self._steps) + 1)
+
+    def puts_in(self, steps: list[int]) -> int:
+        """A step in which some were only counted has one more."""
+        known = sum(self._steps[step].puts for step in steps if step in self._steps)
+        return known + sum(self.lack(step) is not None for step in steps)
 
     def boxes_of(self, step: int) -> Indices:
         packed = self._steps[step].layout if step in self._steps else b""

@@ -20,7 +20,7 @@ from headrace.feeder.slabs import SLAB_BYTES
 from headrace.ring.declaration import Cut, Recipe
 
 
-class Piece(NamedTuple):
+class TilePiece(NamedTuple):
     """The same part of several tiles. Lengths count the simulation's cells."""
 
     rows: Indices  # which tiles, ascending
@@ -41,16 +41,16 @@ def touching(cut: Cut, boxes: Indices, first: Indices, lengths: Sequence[int]) -
     return found
 
 
-def pieces_of(recipe: Recipe, box: Box, corners: Indices) -> Iterator[Piece]:
+def pieces_of(recipe: Recipe, box: Box, corners: Indices) -> Iterator[TilePiece]:
     """Each has at most a slab of the box."""
     cut, most_cells = recipe.cut, max(1, SLAB_BYTES // recipe.cell_bytes)
-    ways = [_ways(cut, box, axis, corners[:, axis]) for axis in range(cut.axes)]
-    for rows, chosen in _combined(ways, np.arange(len(corners)), ()):
+    ways = [_ways(cut, box, axis, corners[:, axis].copy()) for axis in range(cut.axes)]
+    for rows, chosen in _combined(ways, np.arange(len(corners)), ()) if all(ways) else ():
         at, extent, shift = zip(*chosen, strict=True)
         for slab_at, slab in _slabs(at, extent, cut.coarsen, most_cells):
             each = max(1, most_cells // math.prod(slab))
             for first in range(0, len(rows), each):
-                yield Piece(rows[first : first + each], slab_at, slab, shift)
+                yield TilePiece(rows[first : first + each], slab_at, slab, shift)
 
 
 _Way = tuple[int, int, int]  # along one axis: at, extent and shift
@@ -72,12 +72,12 @@ def _ways(cut: Cut, box: Box, axis: int, corners: Indices) -> list[tuple[_Way, A
             at = max(0, start - least)
             ways.append(((at, min(length, stop - least) - at, shift), None))
             continue
-        first = corners - halo
-        is_inside = (first >= start) & (first + length <= stop)
+        is_inside = (corners >= start + halo) & (corners <= stop + halo - length)
         ways.append(((0, length, shift), is_inside))
-        for begins in set(first[(first < stop) & (first + length > start) & ~is_inside].tolist()):
-            at = max(0, start - begins)
-            ways.append(((at, min(length, stop - begins) - at, shift), first == begins))
+        is_cut = (corners < stop + halo) & (corners > start + halo - length) & ~is_inside
+        for corner in np.unique(corners[is_cut]).tolist():
+            at = max(0, start + halo - corner)
+            ways.append(((at, min(length, stop + halo - corner) - at, shift), corners == corner))
     return ways
 
 
@@ -88,7 +88,7 @@ def _combined(
         yield rows, chosen
         return
     for way, is_so in ways[len(chosen)]:
-        if len(its := rows if is_so is None else rows[is_so[rows]]):
+        if len(its := rows if is_so is None else rows.compress(is_so.take(rows) if chosen else is_so)):
             yield from _combined(ways, its, (*chosen, way))
 
 
@@ -110,13 +110,19 @@ def shape_of(cut: Cut, field: Field, extent: Sequence[int]) -> tuple[int, ...]:
 
 
 class PieceReader:
-    """Reads the same part of any tiles out of a box. Beyond the box, its outermost cells repeat."""
+    """Reads the same part of any tiles out of a box. What lies beyond the box is right only at a wall."""
 
-    def __init__(self, recipe: Recipe, arrays: Arrays, box: Box, piece: Piece) -> None:
+    def __init__(self, recipe: Recipe, arrays: Arrays, box: Box, piece: TilePiece) -> None:
         self._recipe, cut = recipe, recipe.cut
         # A TileReader takes no negative corner, so all are moved up by a tile's length, and read from before.
         self._moved_by = np.subtract(piece.at, cut.halo) - split(box)[0] - piece.shift + cut.padded_tile
-        axes = [TileAxis(size, -back) for size, back in zip(piece.extent, cut.padded_tile, strict=True)]
+        # Only a wall's halo needs the outermost cell. To wrap round is far quicker, since rows stay whole.
+        axes = [
+            TileAxis(size, -back, -1 if halo and not periodic else 0)
+            for size, back, halo, periodic in zip(
+                piece.extent, cut.padded_tile, cut.halo, cut.periodic, strict=True
+            )
+        ]
         inner = tuple(slice(g, size - g) for g, size in zip(cut.ghosts, arrays.sizes, strict=True))
         self._readers: list[TileReader] = []
         for array, data in arrays.fields:

@@ -6,7 +6,7 @@ leader's atlas names (borrower.py, lender.py). The put then joins the backlog, a
 Nothing is marked as sent before that, so a feeder that inherits the rings simply starts again.
 
 Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds
-keep that finite. A feeder borrows ROOM_BYTES at a time, or one put's worth. It gives a put up if no new piece
+keep that finite. A feeder borrows ROOM_BYTES and one put's worth at most. It gives a put up if no new piece
 comes for the whole patience, though all ranks have left its steps. And boxes that only other nodes can want
 take at most half of a ring, once they have waited for half the patience. The patience does not run while the
 leader is not heard, since the atlas stands still too.
@@ -83,9 +83,8 @@ class Spanning:
         self.address = ""
         self._loans: dict[BoxHistory, Loans] = {}
         self._assemblies: dict[WholeCopy, Assembly] = {}  # until their samples need no more of the rings
-        self._due: deque[Assembly] = deque()  # whose ranks have put the last target
+        self._due: deque[Assembly] = deque()  # whose ranks have put the last target. They wait for room.
         self._gathering: dict[Assembly, None] = {}
-        self._cramped: deque[Assembly] = deque()  # of those, the ones that wait for room to borrow in
         self._borrowed_bytes = 0
         self._clock_s = 0.0
         self._heard_at = host.now()
@@ -115,7 +114,7 @@ class Spanning:
 
     def bytes_due_before(self, time: float) -> int:
         """That wait for room. What waits for another node is no sign of too high a keep rate."""
-        return sum(each.held.unsent_bytes for each in self._cramped if each.held.put_at < time)
+        return sum(each.held.unsent_bytes for each in self._due if each.held.put_at < time)
 
     def add(
         self, ring: RingReader, entry: PutEntry, cells: int, copy: WholeCopy, held: HeldPut | None
@@ -198,7 +197,7 @@ class Spanning:
         self._free()
         for assembly in list(self._gathering):
             may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
-            if may_come or not assembly.room_bytes:
+            if may_come:
                 assembly.heard_at = self._clock_s
             elif self._clock_s > assembly.heard_at + self._patience_s:
                 self._refuse(assembly, Reason.PIECE_MISSING)
@@ -285,26 +284,30 @@ class Spanning:
         if at != self._tick_at:
             return  # an earlier one has taken its place
         self._tick_at = inf
-        for _ in range(min(BEGUN_AT_ONCE, len(self._due))):
-            self._begin(self._due.popleft())
+        for _ in range(BEGUN_AT_ONCE):
+            if self._may_begin:
+                self._begin(self._due.popleft())
+        now = self._host.now()
         for assembly in list(self._gathering):
             if assembly.take_local():
                 assembly.heard_at = self._clock_s
             self._conclude(assembly)
-        self._grant_room()
-        now = self._host.now()
-        for assembly in list(self._gathering):
-            if assembly.room_bytes and not assembly.asking:
+            if not (assembly.is_over or assembly.asking):
                 if assembly.ask_at <= now:
                     self._ask(assembly)
                 if not assembly.asking:
                     self._tick_in(max(FIRST_PAUSE_S, assembly.ask_at - now))
         self._borrower.dial()
         self._keep_to_half()
-        if self._due:
+        if self._may_begin:
             self._tick_in(0)
 
+    @property
+    def _may_begin(self) -> bool:
+        return bool(self._due) and self._borrowed_bytes < ROOM_BYTES
+
     def _begin(self, assembly: Assembly) -> None:
+        """Only now does its patience start to run."""
         if assembly.is_over:
             return
         put, cut, priorities = assembly.first.put, assembly.first.recipe.cut, assembly.held.priorities
@@ -314,18 +317,9 @@ class Spanning:
         indices = Permutation(self._config.run.seed, put).indices(priorities.start, priorities.stop)
         assembly.begin(anchors.corners_of(cut, numbers, indices))
         self._gathering[assembly] = None
-        self._cramped.append(assembly)
-
-    def _grant_room(self) -> None:
-        """In turn, and only then does a put's patience begin."""
-        self._cramped = deque(each for each in self._cramped if not each.is_over)
-        while self._cramped:
-            nbytes = max(1, self._cramped[0].missing_bytes)
-            if self._borrowed_bytes and self._borrowed_bytes + nbytes > ROOM_BYTES:
-                return
-            assembly = self._cramped.popleft()
-            assembly.room_bytes, assembly.heard_at = nbytes, self._clock_s
-            self._borrowed_bytes += nbytes
+        assembly.take_local()
+        assembly.room_bytes, assembly.heard_at = assembly.needed_bytes, self._clock_s
+        self._borrowed_bytes += assembly.room_bytes
 
     def _ask(self, assembly: Assembly) -> None:
         lenders, rows = self._lenders_of(assembly.loans), assembly.unfinished_rows()
@@ -390,7 +384,7 @@ class Spanning:
         self._end(assembly)
         del self._assemblies[assembly.first]
         self._borrowed_bytes -= assembly.room_bytes
-        if self._cramped:
+        if self._due:
             self._tick_in(0)
 
 

@@ -314,5 +314,5 @@ def _batches(reports: list[FeederReport]) -> Iterator[list[FeederReport]]:
                 yield batch
                 batch, nbytes = [], 0
             batch.append(part)
-            nbytes += _size(part)
+            nbytes += _size(part) + sum(each.nbytes for each in part.lendings)
     yield batch

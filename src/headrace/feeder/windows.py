@@ -44,7 +44,7 @@ class WholeCopy:
         """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
-        self.data, self.free_data, self._on_gone = data, on_unused, on_gone
+        self.data, self._on_unused, self._on_gone = data, on_unused, on_gone
         self.on_released: Callable[[], None] = lambda: None
         self._users = 1  # the first is the put itself
         self._staged: bool | None = None  # until `finish`
@@ -76,6 +76,11 @@ class WholeCopy:
         self.let_go()
         on_released, self.on_released = self.on_released, lambda: None
         on_released()
+
+    def free_data(self) -> None:
+        """Only once: a run that lags may lose its entry, and the chunk's slot is then another's."""
+        on_unused, self._on_unused = self._on_unused, lambda: None
+        on_unused()
 
     def hold(self) -> None:
         """Until `let_go`."""

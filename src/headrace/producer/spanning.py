@@ -67,7 +67,6 @@ class _KindSoFar:
     incarnation: int = 0  # of its last put
     step: int = -1  # likewise
     rewinds: int = 0
-    draw: float = 0.0  # that step's
     awaited: set[int] = field(default_factory=set)
 
 
@@ -96,23 +95,27 @@ class BoxCopier:
         """For every put. Returns the priorities that are wanted and allowed, its cover, and its rewinds."""
         kind, cut = self._kinds[put.kind], draws.cut
         assert cut
-        if (put.incarnation, put.step) != (kind.incarnation, kind.step):
+        if put.step != kind.step or put.incarnation != kind.incarnation:
             kind.rewinds += put.step <= kind.step
-            goes_on = put.incarnation == kind.incarnation
-            kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
+            if kind.awaited:
+                goes_on = put.incarnation == kind.incarnation
+                kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
             kind.incarnation, kind.step = put.incarnation, put.step
-            kind.draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
-        wanted, cover, states = put.count, min(1.0, MARGIN * anchors.gate(cut, share)), 1 + cut.later_steps
-        if share < 1 and wanted:
-            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, kind.draw)
-        copied = 1 - (1 - cover) ** states
+        wanted, cover, copied, draw, states = put.count, 1.0, 1.0, 0.0, 1 + cut.later_steps
+        if share < 1 or draws.share < 1:  # or else any draw wins
+            draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
+            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, draw) if wanted else 0
+            cover = min(1.0, MARGIN * anchors.gate(cut, share))
+            copied = 1 - (1 - cover) ** states
+            if draws.share < 1:
+                cover = 1 - (1 - draws.share * copied) ** (1 / states)
+            (cover,) = _FLOAT32.unpack(_FLOAT32.pack(cover))
         self._draws.ask(draws, outline, copied, 1)
-        if draws.share < 1:
-            cover = 1 - (1 - draws.share * copied) ** (1 / states)
-        (cover,) = _FLOAT32.unpack(_FLOAT32.pack(cover))
-        if kind.draw >= cover:
+        if draw >= cover:
             return wanted, 0, cover, kind.rewinds
-        kind.awaited.update([put.step + later * cut.target_after for later in range(states)])
+        kind.awaited.update(
+            range(put.step, put.step + 1 + cut.later_steps * cut.target_after, cut.target_after or 1)
+        )
         return wanted, wanted, cover, kind.rewinds
 
     def copy(

@@ -32,7 +32,7 @@ class Whole:
         }
         self._shapes = {name: array.shape for name, array in arrays.items()}
         shapes = {name: array.shape[: cut.axes] for name, array in arrays.items()}
-        sizes = next(iter(shapes.values()))
+        sizes = self._sizes = next(iter(shapes.values()))
         if any(shape != sizes for shape in shapes.values()):
             raise ValueError(f"Give every field the same size along the axes that are cut, not {shapes}.")
         cells = [(name, array.dtype, array.shape[cut.axes :]) for name, array in arrays.items()]
@@ -59,12 +59,11 @@ class Whole:
 
     def place(self, step: int, rank: int) -> None:
         """For a kind with a domain: counts the samples that the box owns, and the bytes of its own cells."""
-        arrays = self._head[: self.cut.axes]
         try:
-            sizes = self.cut.box_sizes(self.origin, arrays)
+            sizes, cells, with_ghosts = _placed(self.cut, self.origin, self._sizes)
         except ValueError as error:
             raise ValueError(f"Rank {rank}, step {step}: {error}") from None
-        self.nbytes = self.nbytes * math.prod(sizes) // max(1, math.prod(arrays))
+        self.nbytes = cells and self.nbytes * cells // with_ghosts
         if self.nbytes:
             self.count = math.prod(map(len, owned(self.cut, self.origin, sizes, step)))
 
@@ -116,6 +115,13 @@ def _checked_schema(cut: Cut, *fields: tuple[str, np.dtype[Any], tuple[int, ...]
 @lru_cache(maxsize=256)
 def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
     return math.prod(cut.grid(sizes))
+
+
+@lru_cache(maxsize=1024)
+def _placed(cut: Cut, origin: tuple[int, ...], sizes: tuple[int, ...]) -> tuple[list[int], int, int]:
+    """The box's sizes and its cells, and the cells with its ghosts."""
+    inner = cut.box_sizes(origin, sizes)
+    return inner, math.prod(inner), math.prod(sizes)
 
 
 def split_origin(

@@ -2,7 +2,6 @@
 
 import struct
 from collections.abc import Sequence
-from functools import lru_cache
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
@@ -12,31 +11,23 @@ from headrace.core.samples import Permutation
 from headrace.ring.declaration import Cut
 
 
-@lru_cache(maxsize=16)
-def _offsets(tile: tuple[int, ...], step: int) -> list[int]:
-    name = step.to_bytes(8, "little")
-    return [xxh3_64_intdigest(name, axis) % size for axis, size in enumerate(tile)]
-
-
 def owned(cut: Cut, origin: Sequence[int], sizes: Sequence[int], step: int) -> list[range]:
     """Along each axis, the numbers of the domain's tiles whose anchor at this step lies in the box."""
-    numbers = []
-    for at, size, tile, whole, offset in zip(
-        origin, sizes, cut.tile, cut.domain, _offsets(cut.tile, step), strict=True
-    ):
-        last, lo, hi = (whole - 1) // tile, at - offset, at + size - offset
+    numbers, name = [], step.to_bytes(8, "little")
+    for axis, tile in enumerate(cut.tile):
+        lo, last = origin[axis] - xxh3_64_intdigest(name, axis) % tile, cut.domain[axis] - tile
+        hi, tiles = lo + sizes[axis], 1 - -last // tile
         # How many corners lie before each end. The last tile is moved back to end at the edge.
-        first = last + 1 if lo > whole - tile else min(last, -(-lo // tile))
-        stop = last + 1 if hi > whole - tile else min(last, -(-hi // tile))
-        numbers.append(range(first, stop))
+        numbers.append(range(tiles if lo > last else -(-lo // tile), tiles if hi > last else -(-hi // tile)))
     return numbers
 
 
 def corners_of(cut: Cut, numbers: list[range], indices: Indices) -> Indices:
     """A row for each of these of a put's tiles: where it starts in the domain."""
-    places = np.stack(np.unravel_index(indices, [len(each) for each in numbers]), 1)
-    starts = (places + [each.start for each in numbers]) * cut.tile
-    corners: Indices = np.minimum(starts, np.subtract(cut.domain, cut.tile))
+    corners = np.empty((len(indices), cut.axes), np.int64)
+    for axis, places in enumerate(np.unravel_index(indices, [len(each) for each in numbers])):
+        starts = (places + numbers[axis].start) * cut.tile[axis]
+        corners[:, axis] = np.minimum(starts, cut.domain[axis] - cut.tile[axis])
     return corners
 
 

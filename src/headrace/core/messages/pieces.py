@@ -43,6 +43,11 @@ class Lending(Struct, array_like=True):
     reached: int  # its ranks have left every step before this
     needs_from: int  # the first step of its oldest unsent sample, or END
 
+    @property
+    def nbytes(self) -> int:
+        """Roughly, in a message."""
+        return len(self.boxes) + sum(map(len, self.layouts)) + 24 * len(self.steps)
+
 
 class LendingMark(Struct, array_like=True):
     history: BoxHistory
