@@ -47,9 +47,9 @@ class Node:
         self._nodes, self.name = nodes, name
         process.after(process.random.uniform(0, EVERY_S), self._report)
 
-    def attach(self, ring):
+    def attach(self, ring, reader=None):
         config, now = self._nodes.config, self.process.now
-        reader = RingReader(ring)
+        reader = reader or RingReader(ring)
         self.sources.append(
             RingSource(reader, self.event_buffer, self.backlog, config, now, 1, self.spanning)
         )

@@ -9,11 +9,12 @@ import pytest
 from msgspec.structs import replace as replace_in
 
 from headrace.core.census import misfit
-from headrace.core.messages import Pieces, WantMorePieces, WantPieces
+from headrace.core.messages import LentPieces, WantMorePieces, WantPieces
 from headrace.core.settings.config import Config, SimulationSettings, TrainingSettings
-from headrace.core.stored.records import Phase
+from headrace.core.stored.records import Phase, Reason
 from headrace.feeder.borrower import BORROWER_LINKS
 from headrace.keeper.flow.atlas import AtlasMaker
+from headrace.ring.claims import RingClaims
 from tests.spanning import cases
 from tests.spanning.cases import CASES, KIND, PAIR, Case, tiles, whole
 from tests.spanning.nodes import Nodes, Play
@@ -69,7 +70,7 @@ def test_an_heir_does_not_lend_what_the_rank_has_written_over():
     assert play.finish() == {"sent": 8}
 
 
-@pytest.mark.parametrize("message", [WantPieces, Pieces, WantMorePieces])
+@pytest.mark.parametrize("message", [WantPieces, LentPieces, WantMorePieces])
 def test_a_link_that_breaks_in_the_middle_of_a_box_is_made_again(message, monkeypatch):
     monkeypatch.setattr("headrace.feeder.pieces.SLAB_BYTES", 100)
     monkeypatch.setattr("headrace.feeder.lender.PAGE_BYTES", 100)
@@ -246,6 +247,42 @@ def test_a_lender_whose_keep_rate_is_far_behind_lowers_the_chance():
     assert set(play.finish()) <= {"sent", "keep_rate", "piece_dropped", "no_target"}
     assert set(play.nodes.chances.values()) == {0.125, 0.25}
     assert sum(1 / chance for chance in play.nodes.chances.values()) == pytest.approx(500, rel=0.25)
+
+
+@BOTH
+def test_an_attached_run_with_a_lower_keep_rate_takes_a_part_of_the_same_samples(case):
+    play, attached = Play(case), Nodes(4)
+    for first, other in zip(play.nodes.feeders, attached.feeders, strict=True):
+        other.attach(first.rings[0], RingClaims(first.sources[0].reader).join(7))
+    play.nodes.keep_rate, attached.keep_rate = 0.5, 1 / 16
+    for step in range(-10, 200):
+        if step >= 0:
+            play.put(step)
+        play.nodes.run(0.05)
+        attached.run(0.05)
+    for rank in play.ranks:
+        rank.close("finished")
+    attached.run(10)
+    offered = sum(play.finish().values())
+    assert set(attached.totals()) <= {"sent", "keep_rate", "no_target"}
+    assert set(attached.chances.values()) == {1 / 16}
+    assert abs(attached.totals()["sent"] - offered / 16) < 3 * np.sqrt(offered / 16)
+    for put, samples in attached.delivered.items():
+        assert samples.items() <= play.nodes.delivered[put].items()
+
+
+def test_a_feeder_that_must_give_up_a_ring_frees_all_of_it_and_its_borrowers_are_told():
+    play = Play(replace(FIELD, declared=whole(32, 32)))
+    for step in range(20):
+        play.put(step)
+    play.nodes.run(0.01)
+    feeder = play.nodes.feeders[0]
+    feeder.spanning.drop(Reason.LAGGED, feeder.sources[0].reader)
+    play.ranks[0].writer.reclaim()
+    assert play.ranks[0].writer.extents.in_use == 0
+    play.nodes.run(1.5)
+    assert set(play.nodes.totals()) == {"lagged", "piece_dropped"}
+    play.finish()
 
 
 def put_boxes(boxes, declared, nodes=3, steps=3, **values):

@@ -14,7 +14,7 @@ from headrace.core.columns import Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box, LentBox
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
-from headrace.feeder.joiner import Joiner, TilePatch
+from headrace.feeder.joiner import TileJoiner, TilePatch
 from headrace.feeder.loans import Loans
 from headrace.feeder.pieces import TilePiece, pieces_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
@@ -23,7 +23,7 @@ FIRST_PAUSE_S = 0.01
 TILE_BYTES = 24  # for each step: its missing cells, its signature and its row in a piece
 
 
-class Assembly:
+class PutAssembly:
     def __init__(self, loans: Loans, first: WholeCopy, held: HeldPut, box: Box, share: float) -> None:
         self.loans, self.first, self.held, self.box = loans, first, held, box
         self.share = share  # each tile's chance under the keep rate
@@ -179,7 +179,7 @@ class Assembly:
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
         patches, scalars = list(self._patches.values()), [self._scalars[step][0] for step in self.steps]
         self.held.cut_with(
-            Joiner(self.first.recipe, self.held.priorities.start, self.corners, patches, scalars)
+            TileJoiner(self.first.recipe, self.held.priorities.start, self.corners, patches, scalars)
         )
 
     def forget_pieces(self) -> None:

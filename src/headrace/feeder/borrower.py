@@ -11,9 +11,9 @@ from dataclasses import dataclass, field
 
 from headrace.core.columns import Bytes, Indices
 from headrace.core.host import Host, Link, Receiver
-from headrace.core.messages import Message, Pieces, WantMorePieces, WantPieces
+from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPieces
 from headrace.core.messages.pieces import Box
-from headrace.feeder.assembly import Assembly
+from headrace.feeder.assembly import PutAssembly
 from headrace.feeder.joiner import TilePatch
 
 BORROWER_LINKS = 16
@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 @dataclass(slots=True)
 class PieceRequest:
-    assembly: Assembly
+    assembly: PutAssembly
     boxes: list[Box]  # the lender's, by the atlas
     rows: Indices  # the tiles that lack cells. Once it is sent, only those that the boxes touch.
 
@@ -37,7 +37,9 @@ class _LenderCall:
 
 
 class Borrower(Receiver):
-    def __init__(self, host: Host, clock: Callable[[], float], on_news: Callable[[Assembly], None]) -> None:
+    def __init__(
+        self, host: Host, clock: Callable[[], float], on_news: Callable[[PutAssembly], None]
+    ) -> None:
         """`on_news` is told of each assembly that has become covered or refused, or has had all answers."""
         self._host, self._clock, self._on_news = host, clock, on_news
         self._waiting: dict[str, deque[PieceRequest]] = {}  # by address, the oldest first
@@ -72,7 +74,7 @@ class Borrower(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         call = self._calls[link]
-        if not isinstance(message, Pieces):
+        if not isinstance(message, LentPieces):
             return self.on_down(link)
         call.heard_at, assembly = self._clock(), call.requests[0].assembly
         try:
@@ -97,7 +99,7 @@ class Borrower(Receiver):
             self._finish_request(call)
         self.dial()
 
-    def _take(self, call: _LenderCall, message: Pieces, payload: Bytes) -> None:
+    def _take(self, call: _LenderCall, message: LentPieces, payload: Bytes) -> None:
         request, at = call.requests[0], 0
         if (assembly := request.assembly).is_over:
             return

@@ -14,7 +14,7 @@ from headrace.core.samples import PutId, Span
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
 from headrace.feeder.cutter import Cutter
-from headrace.feeder.joiner import Joiner
+from headrace.feeder.joiner import TileJoiner
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader
 
@@ -38,7 +38,7 @@ class HeldChunk:
     stored: ChunkEntry  # as it lies in the ring. `entry` is this run's share of that.
     whole: bool = False  # it has whole arrays, which windows.py frees; `entry.nbytes` is their cut size
     pins: int = 0  # blocks
-    columns: Columns | Cutter | Joiner | None = None
+    columns: Columns | Cutter | TileJoiner | None = None
 
     @property
     def unsent_bytes(self) -> int:
@@ -91,7 +91,7 @@ class HeldPut:
         """The unsent ones of a whole put."""
         return range(self._chunks[0].sent, self._chunks[0].entry.hi)
 
-    def cut_with(self, cutter: Cutter | Joiner) -> None:
+    def cut_with(self, cutter: Cutter | TileJoiner) -> None:
         """For a whole put, which has one chunk."""
         self._chunks[0].columns = cutter
 
@@ -125,7 +125,7 @@ class HeldPut:
         if chunk.whole:  # cutting copies, so it should not have to be done twice
             count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
-            if isinstance(chunk.columns, Cutter | Joiner):
+            if isinstance(chunk.columns, Cutter | TileJoiner):
                 parts = yield from chunk.columns.cut(first, first + count)
             else:
                 parts = chunk.columns.cut(first, first + count)

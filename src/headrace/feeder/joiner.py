@@ -110,7 +110,7 @@ class JoinedState:
         return [cut.as_put((*cells, *(slice(None) for _ in each.shape))) for each in self._recipe.fields]
 
 
-class Joiner:
+class TileJoiner:
     """Stands in for a `Cutter`. Its rows are the put's priorities from `first`."""
 
     def __init__(

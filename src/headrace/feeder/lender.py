@@ -12,7 +12,7 @@ import numpy as np
 from headrace.core.census import unpack_rows
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Message, Pieces, WantMorePieces, WantPieces
+from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPieces
 from headrace.core.messages.pieces import BoxHistory, LentBox, LentPiece
 from headrace.core.stored.records import Reason
 from headrace.feeder.loans import Loans
@@ -22,7 +22,7 @@ LENDER_LINKS = 16
 PAGE_BYTES = 2 << 20  # of the boxes' own cells. A page ends with the piece that takes it past this.
 PIECE_BYTES = 8 << 10  # what a piece counts for besides, as its calls take as long as copying so much
 
-Page = tuple[Pieces, list[Bytes]]
+Page = tuple[LentPieces, list[Bytes]]
 
 
 @dataclass
@@ -31,7 +31,7 @@ class _Visit:
     heard_at: float
 
 
-class Lender(Receiver):
+class BoxLender(Receiver):
     def __init__(self, loans: Mapping[BoxHistory, Loans], clock: Callable[[], float]) -> None:
         self._loans, self._clock = loans, clock
         self._visits: dict[Link, _Visit] = {}
@@ -66,21 +66,21 @@ def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
         if loan is None or loan.copy is None or isinstance(loan.arrays, Reason):
             why = loan.arrays if loan else loans.lack(step) if loans else None
             if isinstance(why, Reason):
-                yield Pieces(checksum(), [], True, why), []
+                yield LentPieces(checksum(), [], True, why), []
                 return
             continue
         recipe, scalars = loan.copy.recipe, b"".join(each.tobytes() for each in loan.arrays.scalars)
         boxes.append(LentBox(step, box, scalars, loan.cover, []))
         for piece in pieces_of(recipe, box, corners):
             if work_bytes > PAGE_BYTES:
-                yield Pieces(checksum(*parts), boxes, False), parts
+                yield LentPieces(checksum(*parts), boxes, False), parts
                 boxes, parts, work_bytes = [LentBox(step, box, scalars, loan.cover, [])], [], 0
             if isinstance(arrays := loan.arrays, Reason):  # it has been given back meanwhile
-                yield Pieces(checksum(), [], True, arrays), []
+                yield LentPieces(checksum(), [], True, arrays), []
                 return
             boxes[-1].pieces.append(LentPiece(piece.rows.astype("<i8").tobytes(), piece.at, piece.extent))
             for cells in PieceReader(recipe, arrays, box, piece).take(corners[piece.rows]):
                 parts.append(cells.reshape(-1).view(np.uint8))
                 work_bytes += cells.nbytes * recipe.cut.coarsen**recipe.cut.axes + PIECE_BYTES
         boxes[-1].is_last = True
-    yield Pieces(checksum(*parts), boxes, True), parts
+    yield LentPieces(checksum(*parts), boxes, True), parts

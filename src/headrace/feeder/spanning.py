@@ -35,12 +35,12 @@ from headrace.core.settings.config import MB, Config
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Phase, Reason
 from headrace.core.transfer.relay import lost_after_s, patience_s
-from headrace.feeder.assembly import FIRST_PAUSE_S, Assembly
+from headrace.feeder.assembly import FIRST_PAUSE_S, PutAssembly
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.borrower import Borrower, PieceRequest
 from headrace.feeder.cutter import Arrays
 from headrace.feeder.held_put import HeldPut
-from headrace.feeder.lender import LENDER_LINKS, Lender
+from headrace.feeder.lender import LENDER_LINKS, BoxLender
 from headrace.feeder.loans import SLOTS_A_PUT, BoxLoan, Loans
 from headrace.feeder.windows import WholeCopy
 from headrace.ring import anchors
@@ -82,9 +82,9 @@ class Spanning:
         self.listen: Listen = lambda receiver, limit: ""
         self.address = ""
         self._loans: dict[BoxHistory, Loans] = {}
-        self._assemblies: dict[WholeCopy, Assembly] = {}  # until their samples need no more of the rings
-        self._due: deque[Assembly] = deque()  # whose ranks have put the last target. They wait for room.
-        self._gathering: dict[Assembly, None] = {}
+        self._assemblies: dict[WholeCopy, PutAssembly] = {}  # until their samples need no more of the rings
+        self._due: deque[PutAssembly] = deque()  # whose ranks have put the last target. They wait for room.
+        self._gathering: dict[PutAssembly, None] = {}
         self._borrowed_bytes = 0
         self._clock_s = 0.0
         self._heard_at = host.now()
@@ -94,7 +94,7 @@ class Spanning:
         self._lenders: dict[BoxHistory, Lenders] = {}  # as far as the atlas has been looked at
         self._told: set[object] = set()  # what has had its sentence
         self._tick_at = inf
-        self._lender = Lender(self._loans, lambda: self._clock_s)
+        self._lender = BoxLender(self._loans, lambda: self._clock_s)
         self._borrower = Borrower(host, lambda: self._clock_s, self._review)
 
     @property
@@ -135,7 +135,7 @@ class Spanning:
             copy.free_data()
         loans.add(ring, BoxLoan(put.step, copy, arrays, nbytes, entry.odds, self._host.now()), box, cells)
         if held:
-            self._assemblies[copy] = assembly = Assembly(loans, copy, held, box or (), entry.keep_share)
+            self._assemblies[copy] = assembly = PutAssembly(loans, copy, held, box or (), entry.keep_share)
             assembly.refusal = None if nbytes else Reason.CORRUPT
             copy.on_released = partial(self._release, assembly)
         self._tick_in(0)
@@ -215,7 +215,7 @@ class Spanning:
             self._tell("port", f"A feeder has no port at which to lend boxes ({error}): raise `ulimit -n`.")
             return ""
 
-    def _unjoined(self) -> list[Assembly]:
+    def _unjoined(self) -> list[PutAssembly]:
         return [each for each in (*self._due, *self._gathering) if not each.is_over]
 
     def _needs_from(self) -> dict[Loans, int]:
@@ -306,7 +306,7 @@ class Spanning:
     def _may_begin(self) -> bool:
         return bool(self._due) and self._borrowed_bytes < ROOM_BYTES
 
-    def _begin(self, assembly: Assembly) -> None:
+    def _begin(self, assembly: PutAssembly) -> None:
         """Only now does its patience start to run."""
         if assembly.is_over:
             return
@@ -321,7 +321,7 @@ class Spanning:
         assembly.room_bytes, assembly.heard_at = assembly.needed_bytes, self._clock_s
         self._borrowed_bytes += assembly.room_bytes
 
-    def _ask(self, assembly: Assembly) -> None:
+    def _ask(self, assembly: PutAssembly) -> None:
         lenders, rows = self._lenders_of(assembly.loans), assembly.unfinished_rows()
         near = assembly.near(lenders.boxes, rows)
         by_address: defaultdict[str, list[Box]] = defaultdict(list)
@@ -345,7 +345,7 @@ class Spanning:
             )
         return self._lenders[loans.history]
 
-    def _review(self, assembly: Assembly) -> None:
+    def _review(self, assembly: PutAssembly) -> None:
         """After an answer."""
         self._conclude(assembly)
         if not (assembly.is_over or assembly.asking):
@@ -353,7 +353,7 @@ class Spanning:
             self._tick_in(assembly.pause_s)
             assembly.pause_s = min(LONGEST_PAUSE_S, 2 * assembly.pause_s)
 
-    def _conclude(self, assembly: Assembly) -> None:
+    def _conclude(self, assembly: PutAssembly) -> None:
         if assembly.is_over:
             return
         if assembly.is_covered and not assembly.refusal:
@@ -367,19 +367,19 @@ class Spanning:
             self._backlog.add(assembly.held)
             self._wake()
 
-    def _refuse(self, assembly: Assembly, reason: Reason) -> None:
+    def _refuse(self, assembly: PutAssembly, reason: Reason) -> None:
         if assembly.sentence:
             self._tell(assembly.loans.history, assembly.sentence)
         if not assembly.is_over:
             self._end(assembly)
             assembly.held.drop_unsent(reason)
 
-    def _end(self, assembly: Assembly) -> None:
+    def _end(self, assembly: PutAssembly) -> None:
         assembly.is_over = True
         assembly.forget_pieces()
         self._gathering.pop(assembly, None)
 
-    def _release(self, assembly: Assembly) -> None:
+    def _release(self, assembly: PutAssembly) -> None:
         """Its samples have left, or been dropped."""
         self._end(assembly)
         del self._assemblies[assembly.first]

@@ -107,7 +107,7 @@ from headrace.core.messages.following import (
     WantDonor,
     WantHeldOut,
 )
-from headrace.core.messages.pieces import Pieces, WantMorePieces, WantPieces
+from headrace.core.messages.pieces import LentPieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
@@ -162,6 +162,7 @@ __all__ = [
     "Leave",
     "LeaveAnswer",
     "LentFile",
+    "LentPieces",
     "Load",
     "LoggedUpdate",
     "MainLease",
@@ -174,7 +175,6 @@ __all__ = [
     "Part",
     "PastBlock",
     "PastSent",
-    "Pieces",
     "Plan",
     "Present",
     "Probe",

@@ -61,7 +61,7 @@ Atlas = list[tuple[BoxHistory, list[tuple[str, bytes]]]]  # each lender's addres
 
 
 class WantPieces(Message):
-    """Answered by Pieces."""
+    """Answered by LentPieces."""
 
     history: BoxHistory
     boxes: list[tuple[int, Box]]  # each with its step. Only these, since `corners` are those that they touch.
@@ -89,7 +89,7 @@ class LentBox(Struct, array_like=True):
     is_last: bool = False  # or else the next page has more of its pieces
 
 
-class Pieces(Cargo):
+class LentPieces(Cargo):
     boxes: list[LentBox]  # those that the lender has so far
     is_last: bool
     refusal: Reason | None = None  # why it will never have one of them

@@ -1,0 +1,62 @@
+# Samples that span ranks
+
+**The problem.** A tile had to lie inside one rank's box, but neural operators take the whole field. On an MPI turbulence code, an FNO that saw only ranks' slabs had 1.6 times the error.
+The only way round was a gather in the simulation, which blocks it.
+
+**The decision.** Each tile has one owner, and the owner's feeder pulls the other cells from the rings in which they lie. `producer/spanning.py` specifies the rank's side, and `feeder/spanning.py` opens the rest.
+
+## Who joins the pieces
+
+The figures in this table are modelled.
+
+| | Every holder pushes to a stager | **The owner's feeder pulls** |
+|---|---|---|
+| Bytes moved: a whole field; tiles | 1; 1 | 2; 1.02 to 1.10 |
+| A feeder's dials in a step of tiles | 360 or more | Its usual ones, and 23 to 76 |
+| A field on 4,096 nodes | 4,096 dials into a loop that sums gradients | 4,096 from one feeder, 16 at a time |
+| A feeder dies | What it had sent is in doubt, so samples die | Its heir lends again |
+| Unfinished samples lie in | A new buffer in each stager | The rings |
+| The ledger | A new identity and a migration | Three new reasons |
+
+A fixed owner would let one core limit the run, so a tile's anchor is drawn anew at each step. If each holder drew for itself which steps to copy, no field would be whole:
+64 ranks that can each copy 60 to 100% of steps give 5 in 10 million, against 60% by one draw.
+
+## What changed from the prototype
+
+A prototype of 557 lines gave exact samples on real processes. These parts of it were wrong or missing.
+
+| Subject | The prototype | Now, and why |
+|---|---|---|
+| When a box is freed | Once the boxes of each rank's *latest* step added up to the domain | Cells are counted step by step. With moving boxes, two nodes at different steps can add up to the domain while a third is unheard. |
+| Boxes that do not fit | Only an owner noticed | The count does, with a signature beside it. No owner sees a gap or an overlap of whole tiles. And ranks that all forget their `origin` have just the right number of cells. |
+| A box that is not copied | Left no trace of where it lay | It leaves its sizes and origin. Otherwise one that had just moved was `piece_missing` after seconds, and seemed to be a gap. |
+| An heir | Lent every unsettled entry | It skips chunks that were freed. An entry outlives its data until its rows are durable, so that could have sent another step's bytes. |
+| Rewinds | Counted for the rank | Counted for the kind. A rank that puts another kind in between sees rewinds that its neighbours do not. |
+| Patience | Ran from the start | It runs only while the leader is heard, and once every known rank has left the step. A slow rank or an absent leader drops nothing. |
+| Lenders' timer | Freed a box after twice the patience | None. With no stager for a minute it would drop a light load. The count gives up a step that stays short. |
+| Settling | With the next batch of rows | With the last. A loan ends with no row, so a rank's last entries stayed for good. |
+
+**Half a ring.** Boxes that only other nodes need may take half of a ring. I first freed them as soon as they took more. With rings of 12 to 16 steps and a mark that lags by 30, that gave 394 whole fields of 400,
+where waiting gives 209. But the rank then never felt a shortage, so no loss was in any chance. And when feeders read in bursts, they freed boxes before anyone could ask: 64 of 400.
+A box must now have waited for half the patience. That leaves the rule to marks that stand still.
+
+**`chance`.** A rank writes its *cover*, the odds that it began a window at that step. The owner takes the least among the boxes that it used, and drops the sample if the draw was above it.
+So a lender that is short of time or room, or has an old keep rate, is allowed for exactly. With 16 ranks that could afford 0.5 to 0.88, every sample had the chance 0.5.
+
+What a full ring stops is in no chance. In the 209 above, the ring came back in bursts, the rank's share returned to 1 each time, and the sum of `1 / chance` was 0.52 of what was offered.
+All regions lose the same steps, and the ledger counts them as `ring_full`.
+
+## Speed
+
+`python -m benchmarks span`, on four cores of a busy machine. [The performance page](../docs/performance.md#moving-samples) has the current figures.
+
+| Change | Before | After |
+|---|---|---|
+| A put of 64 KB over one with no domain: keep each box's checks, and make no draw when all is kept | 1.23 | 1.10 |
+| Joining 16² over plain cutting: hold other boxes only against the tiles that the own box leaves unfinished; wrap round, and do not repeat, beyond the box | 0.41 | 0.60 |
+
+The second row also has a mended measurement: checking the bytes between blocks had emptied the caches for the joined tiles alone. It did nothing for 32³, at 0.44 and 0.46.
+There the boxes are six tiles wide, and a third of all cells belong to a neighbour. Those are read three times: in vain with the own box, then from theirs, and in the paste.
+Reading each piece straight into its place would end that, but needs `_tiles.c` to write with a tile's strides.
+
+One field from 4,096 lenders costs its owner 0.6 ms a lender, nearly all of it in making and proving the link.
