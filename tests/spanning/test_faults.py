@@ -107,9 +107,22 @@ def test_memory_stays_flat_beside_a_dead_lender():
         play.nodes.run(0.5)
         held.append(sum(len(f.sources[0].reader.unsettled(1 << 60)) for f in play.nodes.feeders[:3]))
     assert max(held[100:]) <= 3 * (2 * play.nodes.patience_s / 0.5 + 4)
+    assert play.nodes.sentences == []
     play.nodes.replace_feeder(3)
     assert set(play.finish()) <= {"sent", "no_target", "piece_missing"}
     assert not any("sent" in fates for step, fates in play.nodes.fates().items() if step >= 4)
+
+
+def test_a_lender_is_drained_while_an_owner_still_cannot_send():
+    """Or the run could never give up the owner's samples, and close."""
+    play = Play(replace(FIELD, declared=whole(32, 32)))
+    for feeder in play.nodes.feeders:
+        feeder.is_sending = False
+    play.put(0)
+    for rank in play.ranks:
+        rank.close("finished")
+    play.nodes.run(2)
+    assert all(feeder.spanning.is_drained and feeder.spanning.holds_boxes for feeder in play.nodes.feeders)
 
 
 def test_a_cut_between_two_feeders_costs_only_the_samples_that_cross_it():

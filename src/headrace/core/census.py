@@ -61,6 +61,7 @@ class Census:
 
     def __init__(self, history: BoxHistory) -> None:
         self.mark = LendingMark(history)
+        self.most_lenders = 0  # that there have been. While one is away, a short step need have no gap.
         self._short_since: dict[int, float] = {}  # by step
         self._judged: set[bool] = set()  # whether a complete step has had a sentence, and a short one
 
@@ -72,6 +73,7 @@ class Census:
                 if boxes.step >= mark.below:
                     by_step[boxes.step].append((lending, boxes))
         mark.reached = min(lending.reached for lending in lendings)
+        self.most_lenders = max(self.most_lenders, len(lendings))
         short_since, self._short_since = self._short_since, {}
         below, is_held_up = mark.below, False
         for step, parts in sorted(by_step.items()):
@@ -83,9 +85,10 @@ class Census:
                 if now < since + patience_s:
                     is_held_up = True
                     continue
-            if is_complete or sum(boxes.is_final for _, boxes in parts) == len(lendings):
+            if is_complete or sum(boxes.is_final for _, boxes in parts) == self.most_lenders:
                 self._judge(step, domain, parts, is_complete)
             below = below if is_held_up else step + 1
+        mark.counted = below
         mark.below = max(mark.below, min(below, *(lending.needs_from for lending in lendings)))
         return mark
 

@@ -86,6 +86,10 @@ class Loans:
         return not self._steps
 
     @property
+    def is_counted(self) -> bool:
+        return all(step < self.mark.counted for step in self._steps)
+
+    @property
     def has_ended(self) -> bool:
         return all(holder.has_left for holder in self.holders.values())
 

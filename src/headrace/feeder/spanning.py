@@ -101,7 +101,7 @@ class Spanning:
     def is_drained(self) -> bool:
         """Ranks that have ended wait for the census too, which may have a sentence for the ledger."""
         ended = (loans for loans in self._loans.values() if loans.has_ended)
-        return all(each.is_over for each in self._assemblies.values()) and all(e.is_empty for e in ended)
+        return all(each.is_over for each in self._assemblies.values()) and all(e.is_counted for e in ended)
 
     @property
     def holds_boxes(self) -> bool:
@@ -193,6 +193,7 @@ class Spanning:
         for mark in news.marks:
             if loans := self._loans.get(mark.history):
                 loans.listed_at, loans.census.mark.below = self._clock_s, mark.below
+                loans.census.most_lenders = 2  # or more, should the leader cease to name it
                 self._heed(loans, mark, mark.teller == self._event_buffer.writer)
         self._free()
         for assembly in list(self._gathering):

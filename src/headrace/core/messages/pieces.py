@@ -55,6 +55,7 @@ class LendingMark(Struct, array_like=True):
     reached: int = 0  # the least of the lendings'
     misfits: list[Name] = []  # sentences about boxes that overlap or leave a gap
     teller: int = 0  # the feeder that is to put those in the ledger
+    counted: int = 0  # every earlier step is complete, or has been given up
 
 
 Atlas = list[tuple[BoxHistory, list[tuple[str, bytes]]]]  # each lender's address and boxes

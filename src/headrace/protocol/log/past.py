@@ -60,7 +60,7 @@ class Chronicle(Struct, array_like=True):
     held_out: dict[int, tuple[Portion, ...]] = field(default_factory=dict)  # by era
     left_out: tuple[LeftOut, ...] = ()  # of eras that are not forgotten whole
     missing: tuple[Portion, ...] = ()  # as in Past
-    misfits: tuple[str, ...] = ()  # the latest, as in EventBatch
+    misfits: tuple[str, ...] = ()  # this job's latest, as in EventBatch
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -261,5 +261,5 @@ class Chronicle(Struct, array_like=True):
 
     def open_job(self, term: int) -> None:
         self.troubles = [each for each in self.troubles if each[0] == self.job]
-        self.job, self.mark, self.meanings = self.job + 1, 0, ()
+        self.job, self.mark, self.meanings, self.misfits = self.job + 1, 0, (), ()
         self.begin_era(term)
