@@ -35,6 +35,7 @@ A prototype of 557 lines gave exact samples on real processes. These parts of it
 | Patience | Ran from the start | It runs only while the leader is heard, and once every known rank has left the step. A slow rank or an absent leader drops nothing. |
 | Lenders' timer | Freed a box after twice the patience | None. With no stager for a minute it would drop a light load. The count gives up a step that stays short. |
 | A gap's sentence | None | It is held back while a lender is away, or every failed node would be called a gap. |
+| A rank with no free slot | Not tried | Its tally counts as progress, such a step is given up at once, and only copied boxes keep their slots. In two of the simulator's seeds, short steps held every slot for the whole patience, which made the next steps short. |
 | Settling | With the next batch of rows | With the last. A loan ends with no row, so a rank's last entries stayed for good. |
 
 **Half a ring.** Boxes that only other nodes need may take half of a ring. I first freed them as soon as they took more. With rings of 12 to 16 steps and a mark that lags by 30, that gave 394 whole fields of 400,

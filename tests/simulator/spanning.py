@@ -5,7 +5,6 @@ up where the furthest is, so the steps that it has missed have a gap.
 """
 
 from functools import lru_cache
-from itertools import count
 from random import Random
 from typing import Any
 
@@ -41,6 +40,7 @@ class SpanningStory:
         self._rewinds_every = 0 if scenario.calm else random.choice((0, 0, 17))
         self.is_calm = scenario.calm
         self.furthest = 0  # in turns
+        self.first_turn = 0  # of a calm run's next start
         self.attempts: dict[PutId, int] = {}
         self.calls: dict[tuple[int, int], list[tuple[int, int, Phase, bool]]] = {}  # see `note`
 
@@ -70,9 +70,7 @@ class SpanningStory:
         if reason == "run_ended":
             was_stopped = any(phase is not Phase.RUNNING for calls in steps for _, _, phase, _ in calls)
             return was_stopped or not all(own) or not self.is_calm
-        # With no fault, only a rank that ends before the others can leave a sample short.
-        is_short = any(len({rank for rank, *_ in calls}) < self.case.ranks for calls in steps)
-        return not self.is_calm or (reason == "piece_missing" and is_short)
+        return not self.is_calm
 
     def false_sentences(self, segments: list[Any]) -> list[str]:
         """The boxes always fit, so only a rank that was away can seem to leave a gap."""
@@ -86,12 +84,21 @@ class SpanningStory:
 class SpanningLoop(MeshLoop):
     def __init__(self, story: SpanningStory, *arguments: Any) -> None:
         super().__init__(*arguments)
-        self._story, self._turns = story, count(0 if story.is_calm else story.furthest)
+        self._story, self._turn = story, story.first_turn if story.is_calm else story.furthest
         self._rank.writer.note_start(1)
         self._rank.declare(KIND, declare(**story.case.declared))
 
+    def _advance(self) -> None:
+        """With no fault, all ranks finish at the same step, as a simulation's do."""
+        is_finishing = self.finishing
+        self.finishing &= not (self._story.is_calm and self._turn <= self._story.furthest)
+        if is_finishing:
+            self._story.first_turn = self._story.furthest + 1
+        super()._advance()
+        self.finishing = is_finishing
+
     def _put_step(self, count: int) -> None:
-        story, turn = self._story, next(self._turns)
+        story, turn, self._turn = self._story, self._turn, self._turn + 1
         story.furthest = max(story.furthest, turn)
         attempt, self.step = story.step_at(turn)
         if self._rank.step is None:  # as if it had been through the rewinds

@@ -146,6 +146,16 @@ def test_boxes_that_only_others_need_leave_half_of_the_ring_to_the_rank():
         assert receipt.kept == 1
 
 
+def test_a_step_whose_boxes_take_every_slot_does_not_keep_them_for_good():
+    nodes = Nodes(1)
+    rank = nodes.rank(0, 0, slots=24, **tiles((40,), (1,)))
+    for step, boxes in enumerate([40, *[1] * 12]):
+        for at in range(0, 40, 40 // boxes):
+            receipt = rank.put(step, KIND, {"origin": (at,), "u": np.zeros(40 // boxes)})
+        nodes.run(1)
+    assert receipt.kept == 40 and nodes.sentences == []
+
+
 def test_a_box_that_was_not_copied_drops_what_spans_it_at_once_and_nothing_else():
     nodes, declared = Nodes(3), tiles((90,), (30,), halo=1, edge="repeat")
     ranks = [nodes.rank(n, n, ring_bytes=(1 << 20, 1 << 20, 1024)[n], **declared) for n in range(3)]

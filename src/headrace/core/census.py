@@ -3,7 +3,8 @@
 The leader does so for a history that several feeders share, and a feeder for one that it has to itself.
 Nobody is told how many ranks there are. A step is *complete* once its boxes have as many cells as the domain.
 Every sample that begins in it then has an owner, which has said that it needs the step. A step that every
-known rank has left, and that stays short for the whole patience, is given up.
+known rank has left, and that stays short for the whole patience, is given up. So is one, at once, in which a
+rank had no slot to record a box.
 
 Cells alone would miss a gap that hides behind an overlap. So each box has a *signature*, and those of a
 region's parts add up to the region's only if they cover each of its cells once.
@@ -82,7 +83,8 @@ class Census:
                 if step >= mark.reached:
                     break
                 self._short_since[step] = since = short_since.get(step, now)
-                if now < since + patience_s:
+                is_hopeless = any(first <= step < stop for each in lendings for first, stop in each.tallied)
+                if now < since + patience_s and not is_hopeless:
                     is_held_up = True
                     continue
             if is_complete or sum(boxes.is_final for _, boxes in parts) == self.most_lenders:

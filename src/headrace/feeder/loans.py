@@ -31,7 +31,7 @@ class BoxLoan:
     """One put. It may have no box, or one that was not copied."""
 
     step: int
-    copy: WholeCopy | None  # until it is given back
+    copy: WholeCopy | None  # if it was copied, and until it is given back
     arrays: Arrays | Reason  # or why there are none
     nbytes: int  # in the ring
     cover: float  # see producer/spanning.py
@@ -97,7 +97,8 @@ class Loans:
         if (holder := self.holders.get(ring)) is None:
             holder = self.holders[ring] = Holder(ring)
         holder.step, holder.nbytes = loan.step, holder.nbytes + loan.nbytes
-        holder.loans.append(loan)
+        if loan.copy:
+            holder.loans.append(loan)
         if (step := self._steps.get(loan.step)) is None:
             step = self._steps[loan.step] = LentStep()
         step.holders.add(holder)
@@ -163,6 +164,7 @@ class Loans:
         for number, step in self._steps.items():
             layout = layouts.setdefault(step.layout, len(layouts))
             is_final = number < final_below and len(step.holders) == len(holders) and not step.is_after_stop
+            is_final = is_final and not self.lack(number)
             cells = min(step.cells, math.prod(self.cut.domain))
             steps.append(
                 StepBoxes(number, cells, step.signature, UNKNOWN if step.unplaced else layout, is_final)
@@ -170,8 +172,13 @@ class Loans:
         if (recent := frozenset((*layouts, *self._last_layouts))) != self._union[0]:
             rows = np.frombuffer(b"".join(recent), "<i8").reshape(-1, 1 + 2 * self.cut.axes)
             self._union = recent, pack_boxes(sorted(set(map(tuple, rows.tolist()))))
+        tallied = [
+            (t.start, t.stop) for holder in holders for t in holder.tallied if t.stop > self._freed_below
+        ]
         reached = END if is_stopped else reached
-        return Lending(self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from)
+        return Lending(
+            self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from, tallied
+        )
 
 
 def _give_back(holder: Holder, loan: BoxLoan) -> None:

@@ -130,10 +130,9 @@ class Spanning:
             self.leave(ring, has_finished=True, kind=put.kind)
         box, arrays = _read_box(copy, entry) if cells else (None, Reason.PIECE_DROPPED)
         nbytes = cells * recipe.cell_bytes if isinstance(arrays, Arrays) else 0
-        copy.hold()
-        if not nbytes:
-            copy.free_data()
-        loans.add(ring, BoxLoan(put.step, copy, arrays, nbytes, entry.odds, self._host.now()), box, cells)
+        if lent := copy if nbytes else None:
+            lent.hold()
+        loans.add(ring, BoxLoan(put.step, lent, arrays, nbytes, entry.odds, self._host.now()), box, cells)
         if held:
             self._assemblies[copy] = assembly = PutAssembly(loans, copy, held, box or (), entry.keep_share)
             assembly.refusal = None if nbytes else Reason.CORRUPT
@@ -151,6 +150,7 @@ class Spanning:
                 if holder.tallied and holder.tallied[-1].start == tally.first_step:
                     holder.tallied.pop()
                 holder.tallied.append(range(tally.first_step, tally.last_step + 1))
+                holder.step = tally.last_step
 
     def leave(self, ring: RingReader, has_finished: bool, kind: str | None = None) -> None:
         """The rank puts no more in its present histories: of all kinds, or of one."""

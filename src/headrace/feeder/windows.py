@@ -77,11 +77,6 @@ class WholeCopy:
         on_released, self.on_released = self.on_released, lambda: None
         on_released()
 
-    def free_data(self) -> None:
-        """Only once: a run that lags may lose its entry, and the chunk's slot is then another's."""
-        on_unused, self._on_unused = self._on_unused, lambda: None
-        on_unused()
-
     def hold(self) -> None:
         """Until `let_go`."""
         self._users += 1
@@ -95,7 +90,7 @@ class WholeCopy:
     def let_go(self) -> None:
         self._users -= 1
         if not self._users:
-            self.free_data()
+            self._on_unused()
             if self._staged is not None:
                 self._on_gone(self._staged)
 

@@ -42,6 +42,7 @@ class Lending(Struct, array_like=True):
     steps: list[StepBoxes]  # those that it has not freed
     reached: int  # its ranks have left every step before this
     needs_from: int  # the first step of its oldest unsent sample, or END
+    tallied: list[tuple[int, int]] = []  # ranges of steps in which some put had no slot in its ring
 
     @property
     def nbytes(self) -> int:
