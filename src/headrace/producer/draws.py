@@ -202,7 +202,7 @@ class Draws:
         of_room = load.room.share(kind, self._writer.extents.capacity, self.room.would_hold, RING_FILL)
         # A winner takes two slots, and then a third to count the losers before it.
         of_slots = load.slots.share(kind, self._writer.put_slots, self.slots.would_hold, RING_FILL * 2 / 3)
-        self.is_crowded |= of_slots < 1
+        self.is_crowded |= of_slots < 1 and self._writer.slots_for_puts < 3 * load.puts
         return of_time, min(of_room, of_slots)
 
     def pieces(self, kind: KindDraws, outline: Outline, keep_share: float) -> int:
@@ -221,7 +221,8 @@ class Draws:
         kind.puts += 1
         kind.samples += outline.samples
         kind.slots += 1
-        if not ((outline.nbytes if kind.is_common else outline.samples) and self.may_fit(kind, outline)):
+        has_any = outline.nbytes if kind.is_common else outline.samples
+        if not has_any or (kind.cut and not self.may_fit(kind, outline)):
             return
         # The odds that the keep rate has anything of it copied, and how much that is.
         copied = keep_share
