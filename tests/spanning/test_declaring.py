@@ -69,6 +69,18 @@ def test_two_boxes_of_a_step_need_two_origins_but_empty_ones_do_not():
         rank.put(0, KIND, {"u": np.zeros(4)})
 
 
+def test_boxes_that_find_no_slot_are_counted_and_checked_as_any_other():
+    rank = Nodes(1).rank(0, 0, slots=24, **tiles((300,), (7,), ghosts=1))
+    receipts = [rank.put(3, KIND, {"origin": (at,), "u": np.zeros(7)}) for at in range(0, 300, 5)]
+    assert [each.first for each in receipts[1:]] == np.cumsum(
+        [each.offered for each in receipts[:-1]]
+    ).tolist()
+    assert sum(each.offered for each in receipts) == 43 and receipts[-1]._entry is None
+    for at, words in (295, "an `origin` of its own"), (296, "Keep each box within"):
+        with pytest.raises(ValueError, match=words):
+            rank.put(3, KIND, {"origin": (at,), "u": np.zeros(7)})
+
+
 def test_the_hashes_are_those_that_other_clients_must_get():
     assert anchors.common_draw(7, 2, "field", 1000) == 0.4554606580428492
     cut = declare(**whole(1000, 1000)).cut

@@ -25,11 +25,13 @@ class Outline(NamedTuple):
     nbytes: int
     schema: bytes
     room_bytes: int  # that a copy of all would take
+    sizes: tuple[int, ...] = ()  # of whole arrays, along the axes that are cut
 
     @staticmethod
     def of(fields: Fields | Whole) -> "Outline":
-        room_bytes = fields.room_bytes if isinstance(fields, Whole) else aligned(fields.nbytes)
-        return Outline(fields.count, fields.nbytes, fields.schema, room_bytes)
+        if isinstance(fields, Whole):
+            return Outline(fields.count, fields.nbytes, fields.schema, fields.room_bytes, fields.sizes)
+        return Outline(fields.count, fields.nbytes, fields.schema, aligned(fields.nbytes))
 
 
 def has_plain_origin(values: Mapping[str, Any]) -> bool:

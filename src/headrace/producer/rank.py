@@ -33,7 +33,7 @@ from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.share import burst_bytes
 from headrace.producer.spanning import BoxCopier
-from headrace.producer.whole import Whole, split_origin, split_part
+from headrace.producer.whole import Whole, place_box, split_origin, split_part
 from headrace.ring import layout as ring
 from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
@@ -250,7 +250,8 @@ class Rank:
         earlier = None if is_first else self._draws.present.get(kind)
         box, samples = (earlier.puts, earlier.samples) if earlier else (0, 0)
         if isinstance(fields, Whole) and fields.cut.domain:
-            fields.place(step, self.rank)
+            placing = fields.cut, fields.origin, fields.sizes, fields.nbytes
+            fields.count, fields.nbytes = place_box(*placing, self.rank, step)
         if fields.count > MAX_COUNT - samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         if isinstance(fields, Whole):
@@ -463,8 +464,10 @@ class Rank:
         None if it must go the long way: to be copied, to be refused, or as its kind's first of the step.
         """
         kind = DEFAULT_KIND if kind is None else kind
-        if type(kind) is not str or (draws := self._draws.present.get(kind)) is None or draws.is_common:
+        if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
             return None
+        if draws.is_common:
+            return self._count_box(step, kind, draws, values)
         writer, budget, known = self.writer, self.budget, self.kinds.known[kind]
         is_drawn = draws.share < 1
         is_excess = not is_drawn and budget.puts > MOST_UNEXPECTED + budget.expected_puts
@@ -510,6 +513,33 @@ class Rank:
         budget.brief_puts += 1
         if is_recorded or elapsed_s > BRIEF_S or not budget.brief_puts % REPORTING_PUTS:
             self._report_time()
+        return receipt
+
+    def _count_box(self, step: int, kind: str, draws: KindDraws, values: Mapping[str, Any]) -> Receipt | None:
+        """As `_drop_quickly`, for a kind with a domain. Any put that can have a slot goes the long way."""
+        writer, known, (cut, origin, _, _) = self.writer, self.kinds.known[kind], self.kinds.declared[kind]
+        if writer.slots_for_puts < 2:
+            self._looks_left += 1
+            self._reclaim()
+        if writer.slots_for_puts >= 2 or not (cut and has_plain_origin(values)):
+            return None
+        origin, values = split_origin(cut, origin, values)
+        outline, name = self._outlines.of(cut, values), f"{_box(cut, origin, 0, ())} {kind}"
+        if outline is None or outline.schema != known.schema or name in self._boxes:
+            return None
+        first, (samples, nbytes) = (
+            draws.samples,
+            place_box(cut, origin, outline.sizes, outline.nbytes, self.rank, step),
+        )
+        if not nbytes or samples > MAX_COUNT - first:
+            return None
+        writer.begin()
+        self._boxes.update((name, self._part))
+        self._draws.ask(draws, Outline(samples, nbytes, outline.schema, outline.room_bytes), 1.0, 1)
+        receipt = self._count(step, kind, first, samples, cut)
+        writer.end()
+        self.budget.untimed_s += UNTIMED_COUNTING_S
+        self.spend()
         return receipt
 
     def _may_copy(self, is_target: bool) -> bool:

@@ -32,14 +32,14 @@ class Whole:
         }
         self._shapes = {name: array.shape for name, array in arrays.items()}
         shapes = {name: array.shape[: cut.axes] for name, array in arrays.items()}
-        sizes = self._sizes = next(iter(shapes.values()))
+        sizes = self.sizes = next(iter(shapes.values()))
         if any(shape != sizes for shape in shapes.values()):
             raise ValueError(f"Give every field the same size along the axes that are cut, not {shapes}.")
         cells = [(name, array.dtype, array.shape[cut.axes :]) for name, array in arrays.items()]
         self.schema = _checked_schema(
             cut, *cells, *[(name, one.dtype, None) for name, one in scalars.items()]
         )
-        self.count = 0 if cut.domain else _count_samples(cut, sizes)  # see `place`
+        self.count = 0 if cut.domain else _count_samples(cut, sizes)  # see `place_box`
         self.nbytes = sum(array.nbytes for array in arrays.values())
 
         self._head = [*sizes, *self.origin]
@@ -56,16 +56,6 @@ class Whole:
             if array.nbytes:
                 self._sources.append((self.room_bytes, as_raw(array).transpose(slowest_first)))
             self.room_bytes += aligned(array.nbytes)
-
-    def place(self, step: int, rank: int) -> None:
-        """For a kind with a domain: counts the samples that the box owns, and the bytes of its own cells."""
-        try:
-            sizes, cells, with_ghosts = _placed(self.cut, self.origin, self._sizes)
-        except ValueError as error:
-            raise ValueError(f"Rank {rank}, step {step}: {error}") from None
-        self.nbytes = cells and self.nbytes * cells // with_ghosts
-        if self.nbytes:
-            self.count = math.prod(map(len, owned(self.cut, self.origin, sizes, step)))
 
     @property
     def placing(self) -> bytes:
@@ -115,6 +105,21 @@ def _checked_schema(cut: Cut, *fields: tuple[str, np.dtype[Any], tuple[int, ...]
 @lru_cache(maxsize=256)
 def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
     return math.prod(cut.grid(sizes))
+
+
+def place_box(
+    cut: Cut, origin: tuple[int, ...], sizes: tuple[int, ...], nbytes: int, rank: int, step: int
+) -> tuple[int, int]:
+    """For a kind with a domain: the samples that these arrays own, and their bytes without ghosts."""
+    try:
+        inner, cells, with_ghosts = _placed(cut, origin, sizes)
+    except ValueError as error:
+        raise ValueError(f"Rank {rank}, step {step}: {error}") from None
+    return (
+        (math.prod(map(len, owned(cut, origin, inner, step))), nbytes * cells // with_ghosts)
+        if cells
+        else (0, 0)
+    )
 
 
 @lru_cache(maxsize=1024)
