@@ -36,6 +36,7 @@ A prototype of 557 lines gave exact samples on real processes. These parts of it
 | Lenders' timer | Freed a box after twice the patience | None. With no stager for a minute it would drop a light load. The count gives up a step that stays short. |
 | A gap's sentence | None | It is held back while a lender is away, or every failed node would be called a gap. |
 | A rank with no free slot | Not tried | Its tally counts as progress, such a step is given up at once, and only copied boxes keep their slots. In two of the simulator's seeds, short steps held every slot for the whole patience, which made the next steps short. |
+| A window that cannot fit | Was begun anyway | None is begun. In a third seed its first steps kept every slot from the other kinds, and gave no sample. |
 | Settling | With the next batch of rows | With the last. A loan ends with no row, so a rank's last entries stayed for good. |
 
 **Half a ring.** Boxes that only other nodes need may take half of a ring. I first freed them as soon as they took more. With rings of 12 to 16 steps and a mark that lags by 30, that gave 394 whole fields of 400,
@@ -54,11 +55,11 @@ All regions lose the same steps, and the ledger counts them as `ring_full`.
 
 | Change | Before | After |
 |---|---|---|
-| A put of 64 KB over one with no domain: keep each box's checks, and make no draw when all is kept | 1.23 | 1.10 |
-| Joining 16² over plain cutting: hold other boxes only against the tiles that the own box leaves unfinished; wrap round, and do not repeat, beyond the box | 0.41 | 0.60 |
+| A put of 64 KB over one with no domain: keep each box's checks, and make no draw when all is kept | 1.23 | 1.10, 1.13 |
+| Joining 16² over plain cutting: hold other boxes only against the tiles that the own box leaves unfinished; wrap round, and do not repeat, beyond the box | 0.41 | 0.60, 0.69 |
 
-The second row also has a mended measurement: checking the bytes between blocks had emptied the caches for the joined tiles alone. It did nothing for 32³, at 0.44 and 0.46.
+The second row also has a mended measurement: checking the bytes between blocks had emptied the caches for the joined tiles alone. It did nothing for 32³, at 0.44 before and 0.46 after.
 There the boxes are six tiles wide, and a third of all cells belong to a neighbour. Those are read three times: in vain with the own box, then from theirs, and in the paste.
 Reading each piece straight into its place would end that, but needs `_tiles.c` to write with a tile's strides.
 
-One field from 4,096 lenders costs its owner 0.6 ms a lender, nearly all of it in making and proving the link.
+One field from 4,096 lenders took 2.99 and 2.75 s. It costs its owner 0.6 ms a lender, which was not profiled.

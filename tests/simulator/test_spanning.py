@@ -7,7 +7,7 @@ from tests.simulator.scenario import SPANNING
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = SPANNING[:16], 8
-SHORT_OF_SLOTS = 9_000_053, 9_000_063
+SHORT_OF_SLOTS = 9_000_053, 9_000_063, 9_000_130
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])

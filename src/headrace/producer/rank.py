@@ -535,7 +535,11 @@ class Rank:
             return None
         writer.begin()
         self._boxes.update((name, self._part))
-        self._draws.ask(draws, Outline(samples, nbytes, outline.schema, outline.room_bytes), 1.0, 1)
+        id, keep_share = (
+            PutId(self.rank, self.incarnation, step, kind, samples, first),
+            writer.keep_rate * known.weight,
+        )
+        self._box_copier.decide(id, draws, Outline(samples, nbytes, *outline[2:]), min(1.0, keep_share))
         receipt = self._count(step, kind, first, samples, cut)
         writer.end()
         self.budget.untimed_s += UNTIMED_COUNTING_S

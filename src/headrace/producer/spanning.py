@@ -31,6 +31,8 @@ steps. The factor of 2 is for a keep rate that reaches nodes at different times.
 its step is awaited and `1 + K` of it fit in the ring, until the deadline or a full ring stops that. Its own
 samples are kept only if it begins a window and is copied. The feeder works `chance` out from the least
 `cover`.
+That is 0, and the reason `ring_full`, if `1 + K` of the kind's last step would not fit in the ring: in bytes,
+or at two slots a put in three quarters of its slots.
 
 **Rewinds.** Each kind counts how often it has been put at an earlier step than its last, or at the same step
 in another incarnation. No step is awaited after a new incarnation.
@@ -59,6 +61,7 @@ from headrace.ring.layout import START_VARIABLE, STEPS_OF_ROOM
 from headrace.ring.writer import RingWriter, WrittenChunk
 
 MARGIN = 2  # on the gate
+MOST_SLOTS = 3 / 4  # of a ring's, for one window
 _FLOAT32 = struct.Struct("<f")
 
 
@@ -67,6 +70,9 @@ class _KindSoFar:
     incarnation: int = 0  # of its last put
     step: int = -1  # likewise
     rewinds: int = 0
+    puts: int = 0  # in that step
+    nbytes: int = 0  # likewise
+    fits: bool = True  # whether a window of the step before would
     awaited: set[int] = field(default_factory=set)
 
 
@@ -101,6 +107,11 @@ class BoxCopier:
                 goes_on = put.incarnation == kind.incarnation
                 kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
             kind.incarnation, kind.step = put.incarnation, put.step
+            writer, steps = self._writer, 1 + cut.later_steps
+            has_slots = steps * 2 * kind.puts <= MOST_SLOTS * writer.put_slots
+            kind.fits = has_slots and steps * kind.nbytes <= writer.most_bytes
+            kind.puts = kind.nbytes = 0
+        kind.puts, kind.nbytes = kind.puts + 1, kind.nbytes + outline.nbytes
         wanted, cover, copied, draw, states = put.count, 1.0, 1.0, 0.0, 1 + cut.later_steps
         if share < 1 or draws.share < 1:  # or else any draw wins
             draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
@@ -110,6 +121,8 @@ class BoxCopier:
             if draws.share < 1:
                 cover = 1 - (1 - draws.share * copied) ** (1 / states)
             (cover,) = _FLOAT32.unpack(_FLOAT32.pack(cover))
+        if not kind.fits:  # no share would let it, and it would only take the other kinds' room
+            cover, copied, draws.reason = 0.0, 0.0, Reason.RING_FULL
         self._draws.ask(draws, outline, copied, 1)
         if draw >= cover:
             return wanted, 0, cover, kind.rewinds
