@@ -30,9 +30,8 @@ steps. The factor of 2 is for a keep rate that reaches nodes at different times.
 *begins a window*, with or without a box: it and its targets' steps are *awaited*. A box is copied whole if
 its step is awaited and `1 + K` of it fit in the ring, until the deadline or a full ring stops that. Its own
 samples are kept only if it begins a window and is copied. The feeder works `chance` out from the least
-`cover`.
-That is 0, and the reason `ring_full`, if `1 + K` of the kind's last step would not fit in the ring: in bytes,
-or at two slots a put in three quarters of its slots.
+`cover`. The cover is 0, and the reason `ring_full`, if `1 + K` of the kind's last step would not fit in the
+ring: in bytes, or at two slots a put in three quarters of its slots.
 
 **Rewinds.** Each kind counts how often it has been put at an earlier step than its last, or at the same step
 in another incarnation. No step is awaited after a new incarnation.
@@ -42,6 +41,7 @@ box's cells *without ghosts* (0 for no box), `keep_share` is `share`, `odds` is 
 of rewinds. A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
 a chunk of no priorities with the first `16 * axes` bytes of that, its sizes and origin, if there is room.
 Once the run has stopped nothing is copied, `wanted` is `samples`, and the reason is `run_ended`.
+A put that finds no slot is only counted, as any other. `part` is taken also with no `target_after`.
 """
 
 import struct
