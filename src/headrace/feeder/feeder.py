@@ -104,8 +104,8 @@ class Feeder:
         return is_unread or not self._sender.drained or self.spanning.holds_boxes
 
     @property
-    def rings(self) -> int:
-        return len(self._sources)
+    def readers(self) -> list[RingReader]:
+        return [source.reader for source in self._sources]
 
     @property
     def feeders(self) -> int:
