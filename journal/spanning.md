@@ -49,6 +49,9 @@ So a lender that is short of time or room, or has an old keep rate, is allowed f
 What a full ring stops is in no chance. In the 209 above, the ring came back in bursts, the rank's share returned to 1 each time, and the sum of `1 / chance` was 0.52 of what was offered.
 All regions lose the same steps, and the ledger counts them as `ring_full`.
 
+**An older fault.** One more byte in an event batch moved the simulator's draws, and a test of stalled links then failed. Calls that came late had filled the leader's places,
+and the next one made it drop its feeder's working link. A parent now keeps the link on which a feeder still reports.
+
 ## Speed
 
 `python -m benchmarks span`, on four cores of a busy machine. [The performance page](../docs/performance.md#moving-samples) has the current figures.

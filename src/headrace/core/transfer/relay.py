@@ -75,9 +75,13 @@ class Children(Receiver):
     def accept(self, link: Link, join: FeederJoin) -> None:
         """Take the link over, or redirect it to a child."""
         # A feeder may have gone back to its older link since it called, and hangs up on whichever is spare.
+        # So the one on which it still reports is kept, even if such calls have taken every place.
         if len(self._children) >= self._fanout:
+            in_use, heard_at = self._routes.get(join.feeder, (None, 0.0))
+            is_lively = self._awake_s - heard_at <= patience_s(self._last.every_s if self._last else 0.0)
             for older in [old for old, child in self._children.items() if child.feeder == join.feeder]:
-                self._drop(older)
+                if not (older is in_use and is_lively):
+                    self._drop(older)
         if len(self._children) >= self._fanout:
             link.send(Redirect(self._next_address()))
             link.finish()
