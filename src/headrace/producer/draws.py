@@ -104,6 +104,7 @@ class KindDraws(Struct, gc=False):
     span: int  # the steps from a sample to its last target
     is_one_piece: bool  # all its puts of a step have one draw, as rows that are matched by id need
     is_spared: bool = False  # it is the last to lose: only kinds like it count against its share
+    is_common: bool = False  # it has a domain, and all ranks make one draw for it: see spanning.py
     share: float = 1.0
     reason: Reason = Reason.DEADLINE  # for what loses its draw
     load: StepNeeds | None = None  # of the last step that it was put in
@@ -137,7 +138,7 @@ class KindDraws(Struct, gc=False):
             self.share *= SPANS / (SPANS + 1)
 
     def draw(self, step: int, box: int, place: int) -> float:
-        """From 0 to 1, for the put that follows `place` others in its step. Every draw is made here."""
+        """From 0 to 1, for the put that follows `place` others in its step. See also `is_common`."""
         if not self.span:
             return (self.seed + self.steps * GOLDEN + place * SILVER) % ONE / ONE
         name, steps = (0 if self.is_one_piece else box).to_bytes(8, "little"), SPANS * self.span
@@ -185,6 +186,8 @@ class Draws:
         if (kind := self._kinds.get(name)) is None:
             span, has_ids = (cut.later_steps * cut.target_after, bool(cut.id_field)) if cut else (0, False)
             kind = self._kinds[name] = KindDraws(cut, len(self._kinds), self._seed, span, has_ids)
+            if cut and cut.domain:
+                kind.span, kind.is_one_piece, kind.is_spared, kind.is_common = 0, True, True, True
         kind.begin_step()
         if load := kind.load:
             self._budget.expected_puts = max(self._budget.expected_puts, load.puts)
@@ -228,11 +231,12 @@ class Draws:
         kind.puts += 1
         kind.samples += outline.samples
         kind.slots += 1
-        if not (outline.samples and self.may_fit(kind, outline)):
+        has_any = outline.nbytes if kind.is_common else outline.samples
+        if not (has_any and self.may_fit(kind, outline)):
             return
         # The odds that the keep rate has anything of it copied, and how much that is.
         copied = keep_share
-        if keep_share < 1:
+        if keep_share < 1 and not kind.is_common:  # which gives those odds as its `keep_share`
             copied = min(1, keep_share * outline.samples * (1 + kind.cut.later_steps if kind.cut else 1))
         nbytes = outline.room_bytes * (1 if kind.cut or not copied else keep_share / copied)
         kind.slots += copied

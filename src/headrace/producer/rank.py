@@ -32,7 +32,8 @@ from headrace.producer.gather import Fields, read_in_time
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.share import burst_bytes
-from headrace.producer.whole import Whole, split_origin, split_part
+from headrace.producer.spanning import BoxCopier
+from headrace.producer.whole import Whole, place_box, split_origin, split_part
 from headrace.ring import layout as ring
 from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
@@ -150,6 +151,7 @@ class Rank:
         self._draws = Draws(self.writer, self.budget, self.incarnation)
         self._chains = Chains()
         self._copier = Copier(self.writer, self._now, self._reclaim)
+        self._box_copier = BoxCopier(config, rank, self.writer, self._copier, self._draws)
         self._outlines = Outlines()
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had, and their parts
         self._part = ""  # that of the put under way, as `_boxes` would have it
@@ -206,6 +208,11 @@ class Rank:
         spent_s += afterwards()
         if put.copied_bytes:
             self._draws.note_copying(put.draws, put.copied_bytes, spent_s)
+        elif put.draws.is_common:  # it has no shorter way
+            self.budget.brief_s, self.budget.brief_puts = (
+                self.budget.brief_s + spent_s,
+                self.budget.brief_puts + 1,
+            )
         return receipt
 
     def _check(
@@ -242,11 +249,15 @@ class Rank:
         fields = Whole(cut, origin, values) if cut else Fields(values, self._is_late)
         earlier = None if is_first else self._draws.present.get(kind)
         box, samples = (earlier.puts, earlier.samples) if earlier else (0, 0)
+        if isinstance(fields, Whole) and fields.cut.domain:
+            placing = fields.cut, fields.origin, fields.sizes, fields.nbytes
+            fields.count, fields.nbytes = place_box(*placing, self.rank, step)
         if fields.count > MAX_COUNT - samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         if isinstance(fields, Whole):
             declared.check_placing(fields.origin is not origin)
-            box = _box(fields.cut, fields.origin, box, layout)
+            has_no_box = fields.cut.domain and not fields.nbytes
+            box = -1 - box if has_no_box else _box(fields.cut, fields.origin, box, layout)
         if not is_first and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
@@ -296,6 +307,12 @@ class Rank:
         draws = self._draws.present.get(kind) or self._draws.begin_kind(kind, cut)
         id = PutId(self.rank, self.incarnation, step, kind, fields.count, draws.samples)
         keep_share = min(1.0, writer.keep_rate * known.weight)
+        if draws.is_common:
+            self._boxes.update((f"{box} {kind}", self._part))
+            wanted, allowed, cover, rewinds = self._box_copier.decide(id, draws, outline, keep_share)
+            return Put(
+                id, known, draws, outline, rewinds, began, keep_share, wanted, allowed, cover, is_target=True
+            )
         put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
         pieces = self._draws.pieces(draws, outline, keep_share)
         put.allowed = put.wanted
@@ -332,6 +349,12 @@ class Rank:
         put.reason = put.draws.reason
         if self.writer.stopped:
             put.wanted, put.allowed, put.reason = put.id.count, 0, Reason.RUN_ENDED
+        if isinstance(fields, Whole) and put.draws.is_common:
+            put.kept, put.reason, put.copied_bytes = self._box_copier.copy(
+                put.id, fields, put.allowed, put.reason, self._stop_at, chunks
+            )
+        elif put.reason is Reason.RUN_ENDED:
+            return
         elif isinstance(fields, Whole):
             if put.allowed or (put.is_target and put.id.count):
                 self._copy_whole(put, fields, chunks)
@@ -391,7 +414,7 @@ class Rank:
             id.incarnation, id.step, id.count, put.wanted, put.kept, ring.CUT_REASONS.index(put.reason),
             put.outline.nbytes, put.known.name_at, ring.NO_SLOT, put.keep_share,
             (budget.spent_s + budget.excused_s) * 1e3, put.began, self._stopwatch.waited_s * 1e3, id.first,
-            put.odds if put.kept else 1.0, put.box,
+            put.odds if put.kept or put.draws.is_common else 1.0, put.box,
         )  # fmt: skip
         for chunk in chunks:
             self._draws.slots.taken += 1
@@ -414,7 +437,7 @@ class Rank:
         """Whether the put begins another attempt at the present step; and its values, without `part`."""
         kind = DEFAULT_KIND if kind is None else kind
         cut = self.kinds.declared.get(kind, UNDECLARED).cut if isinstance(kind, str) else None
-        if not (cut and cut.target_after):
+        if not (cut and (cut.target_after or cut.domain)):
             return False, values
         part, values = split_part(values)
         if part is None and not cut.id_field:
@@ -443,6 +466,8 @@ class Rank:
         kind = DEFAULT_KIND if kind is None else kind
         if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
             return None
+        if draws.is_common:
+            return self._count_box(step, kind, draws, values)
         writer, budget, known = self.writer, self.budget, self.kinds.known[kind]
         is_drawn = draws.share < 1
         is_excess = not is_drawn and budget.puts > MOST_UNEXPECTED + budget.expected_puts
@@ -488,6 +513,37 @@ class Rank:
         budget.brief_puts += 1
         if is_recorded or elapsed_s > BRIEF_S or not budget.brief_puts % REPORTING_PUTS:
             self._report_time()
+        return receipt
+
+    def _count_box(self, step: int, kind: str, draws: KindDraws, values: Mapping[str, Any]) -> Receipt | None:
+        """As `_drop_quickly`, for a kind with a domain. Any put that can have a slot goes the long way."""
+        writer, known, (cut, origin, _, _) = self.writer, self.kinds.known[kind], self.kinds.declared[kind]
+        if writer.slots_for_puts < 2:
+            self._looks_left += 1
+            self._reclaim()
+        if writer.slots_for_puts >= 2 or not (cut and has_plain_origin(values)):
+            return None
+        origin, values = split_origin(cut, origin, values)
+        outline, name = self._outlines.of(cut, values), f"{_box(cut, origin, 0, ())} {kind}"
+        if outline is None or outline.schema != known.schema or name in self._boxes:
+            return None
+        first, (samples, nbytes) = (
+            draws.samples,
+            place_box(cut, origin, outline.sizes, outline.nbytes, self.rank, step),
+        )
+        if not nbytes or samples > MAX_COUNT - first:
+            return None
+        writer.begin()
+        self._boxes.update((name, self._part))
+        id, keep_share = (
+            PutId(self.rank, self.incarnation, step, kind, samples, first),
+            writer.keep_rate * known.weight,
+        )
+        self._box_copier.decide(id, draws, Outline(samples, nbytes, *outline[2:]), min(1.0, keep_share))
+        receipt = self._count(step, kind, first, samples, cut)
+        writer.end()
+        self.budget.untimed_s += UNTIMED_COUNTING_S
+        self.spend()
         return receipt
 
     def _may_copy(self, is_target: bool) -> bool:
@@ -557,7 +613,7 @@ def _is_plain(value: Any) -> bool:
 
 def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[int]) -> int:
     """What a put shares with its target: its layout, and its origin or, with ids, its place in the step."""
-    if cut.target_after and not cut.id_field:
+    if (cut.target_after or cut.domain) and not cut.id_field:
         return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *origin, *layout)) >> 1
     if layout:
         shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)
