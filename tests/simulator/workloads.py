@@ -197,7 +197,7 @@ def figures(workload: Workload, site: sites.Site, turns: list[Turn]) -> dict[str
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser("python -m tests.simulator.workloads", description=__doc__)
-    parser.add_argument("cases", nargs="+", choices=("calm", "starved", "large", "single", "jitter"))
+    parser.add_argument("cases", nargs="+", choices=("calm", "starved", "large", "single", "jitter", "heavy"))
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--set", nargs="+", default=[], metavar="KEY=VALUE", help="as training.trainers=8")
     options = parser.parse_args()

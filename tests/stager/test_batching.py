@@ -25,16 +25,27 @@ class Node:
     """A stager with far more samples than its one trainer will take."""
 
     def __init__(
-        self, size: int, max_bytes: int = 0, batch_s: float = 0.0, samples: int = 40_000, seed: int = 0
+        self,
+        size: int,
+        max_bytes: int = 0,
+        batch_s: float = 0.0,
+        samples: int = 40_000,
+        seed: int = 0,
+        sigma: float = 1.0,
     ) -> None:
         self.buffer = ReplayBuffer(Config(), Random(seed), lambda *_: pytest.fail("nothing is dropped"))
         assignment, host = filled(Assignment, batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(
-            supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False), speed=Speed()
+            supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False, like_s=0.0),
+            speed=Speed(),
         )
-        self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, samples).astype(LENGTH)
+        self.offered = (
+            np.random.default_rng(0)
+            .lognormal(np.log(MEAN_BYTES) - sigma**2 / 2, sigma, samples)
+            .astype(LENGTH)
+        )
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
             data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])
             self.buffer.add(

@@ -229,6 +229,7 @@ class Broadcaster(Receiver):
                     closes_in_s=rounds.round.closes_in_s(now),
                     batch_s=rounds.times.batch_s,
                     like_s=rounds.times.like_s,
+                    sample_bytes=rounds.times.sample_bytes,
                     compute_s=rounds.round.compute_s,
                     used=[
                         partial

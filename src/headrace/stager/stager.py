@@ -352,6 +352,7 @@ class Stager(Receiver):
                 is_in_step=any(session.speed.backlog.in_step_for for session in active),
                 choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
                 claims=trainers.server.batcher.shortlist.claims if active else (),
+                packing=trainers.server.batcher.packer.status if active else None,
             ),
             sums=SumStatus(
                 attempt=attempt,

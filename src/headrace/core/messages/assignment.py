@@ -42,7 +42,8 @@ class RoundOrders(Struct, array_like=True):
     used: list[int] = []  # each member's partial sums in the last version that had any of them
     # For each orphan asked about: its gradient, and that one's version, 0 or FORGOTTEN.
     verdicts: dict[int, tuple[int, int]] = {}
-    like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
+    like_s: Seconds = 0.0  # for the batches that are now picked from shortlists, or for a long round; or 0
+    sample_bytes: Amount = 0.0  # on average, if stagers pack their batches: see round/long_rounds.py
     compute_s: float = 0.0  # a gradient's usual time, for trainers that have yet to time their own
     steps_down: dict[int, Natural] = {}  # of slow members, who only pass it on to the next leader
     heard: dict[int, float] = {}  # when each member's lease runs from: see replica/main_role.py

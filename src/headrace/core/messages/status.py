@@ -76,6 +76,15 @@ class Announcement(Struct, array_like=True, gc=False):
     slip_s: Amount = 0.0  # how much later than they were due all of them are now expected: see strikes.py
 
 
+class PackingStatus(Struct, array_like=True, gc=False):
+    """Of a stager that packs its batches: see stager/samples/packing.py."""
+
+    sample_bytes: Amount  # on average
+    long_s: Seconds = 0.0  # what its batches would take in a long round, or 0 if no long sample waits
+    long_share: Amount = 0.0  # of its trainers, that would have one
+    is_due: bool = False  # they have waited long enough
+
+
 class GradientStatus(Struct, array_like=True, gc=False):
     """The node's gradients for the round that builds on the status's version, and how fast they come."""
 
@@ -95,6 +104,7 @@ class GradientStatus(Struct, array_like=True, gc=False):
     choices_s: tuple[Seconds, ...] = ()
     claims: tuple[Balance, ...] = ()  # how far each of those is overdue: see stager/samples/shortlist.py
     is_in_step: bool = False  # every round grants that extension: see UpdateLag
+    packing: PackingStatus | None = None
 
 
 class SumStatus(Struct, array_like=True, gc=False):

@@ -59,6 +59,13 @@ class Cost:
         """0 before any batch has been timed."""
         return math.exp(self._level + self._shape(*_logs(samples, nbytes))) if self._recent else 0.0
 
+    def bytes_in(self, seconds: float, samples: float) -> float:
+        """The bytes with which so many samples would take this long."""
+        growth = math.log(seconds / self.predict_s(samples, 0)) / max(
+            self.elasticity - self._per_sample, 1e-3
+        )
+        return samples * math.expm1(min(max(growth, 0.0), 60.0))
+
     def observe(self, samples: int, nbytes: int, seconds: float) -> None:
         now = *_logs(samples, nbytes), math.log(max(seconds, 1e-6))
         if len(self._recent) > 1:  # the first batch's time includes warming up

@@ -1,6 +1,6 @@
 """What the leader's recent rounds took, and the times that it therefore sets for the next batches.
 
-The rules are in pacing.py and heavy.py, which stagers use too.
+The rules are in pacing.py, heavy.py and long_rounds.py, which stagers use too.
 """
 
 from collections import deque
@@ -8,6 +8,7 @@ from statistics import median_low
 
 from headrace.core.messages import Status
 from headrace.protocol.round.heavy import choose_like_s
+from headrace.protocol.round.long_rounds import choose_packing
 from headrace.protocol.round.pacing import choose_batch_s
 
 LONGEST_BATCH_S = 1e6
@@ -15,7 +16,7 @@ LONGEST_BATCH_S = 1e6
 
 class RoundTimes:
     def __init__(self, now: float) -> None:
-        self.batch_s = self.like_s = 0.0  # see Assignment
+        self.batch_s = self.like_s = self.sample_bytes = 0.0  # see Assignment
         self.paced_at = now
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what those took beyond their batches
@@ -33,7 +34,8 @@ class RoundTimes:
         full_s = [each.batch_s for each in gradients if each.batch_s > 0]
         self._overheads_s.append(max(0.0, self._cycles_s[-1] - (self.batch_s or max(full_s, default=0.0))))
         self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
-        self.like_s = choose_like_s(gradients)
+        self.sample_bytes, long_s = choose_packing(gradients)
+        self.like_s = choose_like_s(gradients) or long_s
 
     def round_s(self, statuses: list[Status]) -> float:
         """What a round should take. A node that has been slow all along has held up every recent one."""

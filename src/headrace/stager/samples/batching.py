@@ -14,16 +14,15 @@ from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.protocol.replica.supply import Supply
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of, fits, without
+from headrace.stager.samples.packing import TOLERANCE, Mould, Packer
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
 
-TOLERANCE = 0.03  # a batch that would take this share too long is left whole, since predictions err as much
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
-SMOOTHING = 0.05
 MIN_SCALE = 1 / 16
 
 Fits = Callable[[int, int], bool]  # whether a batch may have this many samples and bytes
@@ -35,6 +34,7 @@ class Batcher:
     A batch is limited by its samples, by its bytes and by its predicted time (replica/speed.py). Passing
     over the samples that do not fit would favour small ones. So whatever was drawn and did not fit goes first
     in the next batch: every sample that is drawn is used, a batch or two later at worst, whatever its size.
+    Where sizes differ so much that batches would differ in time, those are packed instead (packing.py).
     """
 
     def __init__(
@@ -46,9 +46,10 @@ class Batcher:
         """`room_bytes` gives what the node's memory allows a trainer's next batch."""
         self._view, self._buffer, self._room_bytes = view, buffer, room_bytes
         self._carried: list[Draw] = []  # fresh ones are back in the buffer, and may be evicted meanwhile
-        self._sample_bytes = 0.0  # on average, of those drawn lately
+        self._batch_samples = 0  # in the latest batch, as a rule
         self._has_warned = False
         self.shortlist = Shortlist(buffer, view.config.training.replay_share)
+        self.packer = Packer()
 
     def full_s(self, session: TrainerSession) -> float:
         """What this trainer would need for a usual batch that is not cut for time; 0 if that is not known."""
@@ -72,7 +73,16 @@ class Batcher:
         size, grace_s = session.supply.size, self._view.config.training.grace_ms / 1000
         # A shortlist pairs samples by size alone, but two shapes of one kind cannot share a batch.
         most = 1 if buffer.reservoir.reshaped_kinds else FEWEST_SAMPLES
-        if form is not None:
+        waiting: list[Draw] = []
+        self._batch_samples = self.usual_size(session)
+        if not self.packer.sizes.mean:
+            self.packer.sizes.begin(self._mean_bytes(), buffer.ready, self._batch_samples)
+        if not (mould := self._mould(session) if form is None else None):
+            self.packer.close()
+        if mould:
+            self.shortlist.close()
+            draws, waiting = self._pack(session, mould, fill)
+        elif form is not None:
             self.shortlist.close()
             draws = buffer.top_up(self._draw_more(size, fill, self._view.host.random, form), size)
             buffer.shapes.end_turn(form)
@@ -81,18 +91,18 @@ class Batcher:
         else:
             self.shortlist.close()
             draws = self._draw_enough(session, fill)
-        is_alone = size > FEWEST_SAMPLES and form is None and _is_alone(draws)
+        is_alone = size > FEWEST_SAMPLES and form is None and not mould and _is_alone(draws)
         if is_alone and buffer.ready and len(draws) < LENGTH:
             draws += self._draw_others(size, fill, draws)  # or those that wait would shorten every batch
         draws = self._keep_apart(
             self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws
         )
 
-        least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
+        least_bytes = MIN_SCALE * self._full_samples(session) * self._mean_bytes()
 
         room_bytes = self._room_bytes(session)
         if not self._has_warned and room_bytes < min(
-            session.supply.size * self._sample_bytes, session.supply.max_bytes or math.inf
+            session.supply.size * self._mean_bytes(), session.supply.max_bytes or math.inf
         ):
             self._has_warned = True
             log.warning(
@@ -113,12 +123,13 @@ class Batcher:
             )
 
         batch, rest, nbytes = _first_fit(draws, allowed)
-        if batch and self._is_too_long(session, session.speed.cost.predict_s(count_of(batch), nbytes)):
+        predicted_s = session.speed.cost.predict_s(count_of(batch), nbytes) if batch else 0.0
+        if not mould and self._is_too_long(session, predicted_s):
             batch, rest, nbytes = _first_fit(draws, in_time)
         if session.supply.shares > 1 and not session.supply.exact:
             batch, more = split(batch, most_for_a_team(batch, session.supply))
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
-        self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest]
+        self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest + waiting]
         buffer.give_back(self._carried)
         return batch, nbytes
 
@@ -135,6 +146,43 @@ class Batcher:
 
     def _take_carried(self) -> list[Draw]:
         return list(filter(self._buffer.take_again, self._carried))
+
+    def _mould(self, session: TrainerSession) -> Mould | None:
+        """None if its batches take about the same time as they are drawn, or cannot be packed."""
+        supply, cost, assignment = session.supply, session.speed.cost, self._view.assignment
+        if not (assignment and assignment.round.batch_s and cost.can_shrink) or supply.exact:
+            return None
+        usual, mean = self.usual_size(session), self._mean_bytes()
+        if supply.size <= FEWEST_SAMPLES or self._buffer.reservoir.reshaped_kinds or not mean:
+            return None
+        spread_bytes = self.packer.sizes.spread(usual)
+        spread_s = cost.predict_s(usual, usual * mean + spread_bytes) - cost.predict_s(usual, usual * mean)
+        if spread_s <= self._slack_s():
+            return None
+        batch_s = assignment.round.batch_s
+        limit_bytes = min(supply.max_bytes or math.inf, self._room_bytes(session))
+        is_cut = self.scale(session) < 1
+        aim_bytes = min(limit_bytes, cost.bytes_in(batch_s, usual) if is_cut else supply.size * mean)
+        most_bytes = min(limit_bytes, max(aim_bytes, cost.bytes_in(batch_s + self._slack_s() / 2, usual)))
+        long_bytes = max(most_bytes, cost.bytes_in(batch_s + self._slack_s(), 1))
+        return Mould(self.shortlist.trainers, usual, supply.size, aim_bytes, most_bytes, long_bytes)
+
+    def _pack(self, session: TrainerSession, mould: Mould, fill: bool) -> tuple[list[Draw], list[Draw]]:
+        """A batch, and the rest of the pool."""
+        view, packer, buffer = self._view, self.packer, self._buffer
+
+        def more(size: int, pool: list[Draw]) -> list[Draw]:
+            return self._draw_others(size, fill, pool) if fill or buffer.ready else []
+
+        assert view.assignment is not None
+        max_age_s = view.config.drops.max_age_s
+        is_long_due = bool(session.supply.like_s) or view.assignment.samples.last_samples
+        is_long_due |= any(
+            0 < max_age_s < 2 * (view.host.now() - x.block.born) for x in packer.long if x.fresh
+        )
+        batch, rest = packer.pack(self._take_carried(), mould, more, is_long_due)
+        packer.report(mould, session.speed.cost.predict_s)
+        return batch, [buffer.spare(x, apart=True) if x.nbytes > mould.long_bytes else x for x in rest]
 
     def _pick_like_the_others(self, session: TrainerSession, fill: bool) -> list[Draw]:
         """Tops up the shortlist, and puts those samples first that take the right time."""
@@ -195,14 +243,13 @@ class Batcher:
         draws = self._buffer.draw(size, fill, form)
         random.shuffle(draws)
         self.shortlist.note_drawn(draws)
-        if draws:
-            mean = sum(draw.nbytes for draw in draws) / count_of(draws)
-            self._sample_bytes = (1 - SMOOTHING) * (self._mean_bytes() or mean) + SMOOTHING * mean
+        self.packer.sizes.note(draws, self._batch_samples)
         return draws
 
     def _mean_bytes(self) -> float:
-        buffer = self._buffer
-        return self._sample_bytes or buffer.ready_bytes / max(1, buffer.ready)
+        buffer, assignment = self._buffer, self._view.assignment
+        agreed = assignment.round.sample_bytes if assignment and self.packer.status else 0.0
+        return agreed or self.packer.sizes.mean or buffer.ready_bytes / max(1, buffer.ready)
 
     def _full_samples(self, session: TrainerSession) -> float:
         if not (mean := self._mean_bytes()):
@@ -219,8 +266,13 @@ class Batcher:
         # A joiner's first batches are halves. Cut on a guess from those, it would never be timed on a whole.
         if cost.most_bytes < TRIED * self._full_samples(session) * self._mean_bytes():
             predicted_s = min(predicted_s, cost.largest_s)
-        slack_s = max(TOLERANCE * view.assignment.round.batch_s, view.config.training.grace_ms / 1000)
-        return predicted_s > view.assignment.round.batch_s + slack_s
+        return predicted_s > view.assignment.round.batch_s + self._slack_s()
+
+    def _slack_s(self) -> float:
+        """A batch that would take so much too long is left whole."""
+        view = self._view
+        batch_s = view.assignment.round.batch_s if view.assignment else 0.0
+        return max(TOLERANCE * batch_s, view.config.training.grace_ms / 1000)
 
     def scale(self, session: TrainerSession) -> float:
         """The share of a full batch that this trainer can compute in time."""

@@ -5,6 +5,7 @@ To drop some hundred thousand takes seconds, in which a silent stager would be d
 a *chore*, of which a few hundred blocks are done at a time.
 """
 
+from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
@@ -196,15 +197,17 @@ class UnseenBuffer:
         self._overflows.add(inf)
         self._begin(self._evict_all([each for each in blocks if each.priority >= threshold], Reason.THINNED))
 
-    def spare(self, draw: Draw) -> Draw:
+    def spare(self, draw: Draw, apart: bool = False) -> Draw:
         """For a draw that is to be given back and taken again: no thinning takes it, if it is a whole block.
 
         Large samples wait longest on a shortlist, and would otherwise be dropped more often than small ones.
+        With `apart`, a part of a block becomes a block of its own, which counts as large as the whole.
         """
         block = draw.block
-        if not draw.fresh or len(block.span) > 1 or block.weight == SPARED:
+        if not draw.fresh or (len(block.span) > 1 and not apart) or block.weight == SPARED:
             return draw
         spared = replace(block, chance=draw.chance, weight=SPARED, luck=self._random.random(), unseen=[])
+        spared.seen, spared.uses, spared.used, spared.stands_for = [], array("I"), 0, 0.0
         spared.priority, spared.thinnings = spared.luck * draw.chance / SPARED, self._thresholds.count
         return replace(draw, block=spared)
 

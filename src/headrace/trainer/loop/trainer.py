@@ -228,7 +228,7 @@ class Trainer:
         A sample that is larger than `max_bytes` comes alone. With ragged samples, give a generous `size` and
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
         a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
-        first in the next batch, so large samples are used as often as small ones.
+        in a later batch, so large samples are used as often as small ones.
 
         With `exact`, every batch has `size` samples, so a compiled model is compiled once. None is then cut
         for a slow trainer. A batch that cannot be filled otherwise repeats some of its samples, as replays.
