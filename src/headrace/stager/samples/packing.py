@@ -191,7 +191,8 @@ def _swapped(pool: list[_Piece], places: int, mould: Mould) -> list[int]:
 
 def _miss(nbytes: NDArray[np.int64], mould: Mould) -> NDArray[np.float64]:
     """Too many bytes count double, as samples would have to stay behind."""
-    return np.maximum(mould.aim_bytes - nbytes, 2.0 * (nbytes - mould.most_bytes))
+    miss: NDArray[np.float64] = np.maximum(mould.aim_bytes - nbytes, 2.0 * (nbytes - mould.most_bytes))
+    return miss
 
 
 def _joined(draws: list[Draw]) -> list[Draw]:
