@@ -6,12 +6,14 @@ from hypothesis import strategies as st
 
 from headrace.core.settings.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
 from headrace.core.settings.memory_budget import (
+    LARGE_BYTES,
     PROCESS_BYTES,
     Models,
     batch_room_bytes,
     divide_trainer_node,
     fits_followers,
     headroom,
+    most_sample_bytes,
     ring_bytes,
     room_for,
 )
@@ -104,3 +106,28 @@ def test_a_full_buffers_blocks_fit_in_the_node_with_their_objects(data_bytes, un
     while blocks * charged < room_for(size_bytes, times, blocks * charged, blocks):
         blocks += 1
     assert 80 * MB < blocks * (data_bytes + 2700) < 200 * MB - PROCESS_BYTES
+
+
+@given(st.integers(160, 100_000), st.sampled_from([0, 2, 500]), st.integers(1, 8), st.floats(0.05, 1))
+def test_a_sample_that_is_let_in_fits_in_every_buffer_and_batch(memory_mb, unseen_mb, trainers, share):
+    staging = StagingSettings(unseen_mb=unseen_mb, memory_mb=memory_mb)
+    config, models = (
+        Config(staging=staging, training=TrainingSettings(held_out_share=0.1)),
+        Models(MB, MB, trainers),
+    )
+    sample = int(share * most_sample_bytes(config, 256 * GB, models))
+    models = models._replace(sample_bytes=sample, held_out_bytes=64 * sample)
+    models = models._replace(batch_bytes=int(batch_room_bytes(config, 256 * GB, models)))
+    budget = divide_trainer_node(config, 256 * GB, models)
+    if sample > LARGE_BYTES and not budget.error:
+        sizes = budget.unseen_bytes, budget.reservoir_bytes, budget.held_out_bytes
+        beyond = sum(max(0, sample - size) for size in sizes) + 2 * sample + 5 * trainers * sample
+        assert total_bytes(budget, models) + beyond <= memory_mb * MB
+
+
+def test_only_a_setting_limits_a_samples_size_and_twelve_times_a_sample_is_enough():
+    models = Models(MB, 3 * MB, 1)
+    assert most_sample_bytes(Config(), GB, models) == float("inf")
+    for sample_mb in 8, 64, 1000:
+        config = Config(staging=StagingSettings(memory_mb=(12 * sample_mb + 100) * 16 / 13))
+        assert sample_mb * MB <= most_sample_bytes(config, 256 * GB, models) < 2 * sample_mb * MB + 8 * MB

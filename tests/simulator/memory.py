@@ -35,6 +35,11 @@ class Memory:
 
     slot = scratch = take
 
+    def move_in(self, private: Bytes) -> Bytes:
+        array = self.take(len(private))
+        array[:], private[:] = private, POISON
+        return array
+
     def file(self, nbytes: int, warm: bool = False) -> Bytes:
         return self.take(nbytes)
 

@@ -192,3 +192,12 @@ def test_a_replay_that_is_drawn_again_while_it_is_carried_over_is_made_up_for():
         draws = [draw for batch, _, _ in node.train(17)[1:] for draw in batch]
         excess.append(sum(len(draw.span) * (draw.fresh - 0.5) for draw in draws))
     assert np.mean(excess) == pytest.approx(0, abs=1.5)
+
+
+def test_a_batch_is_due_just_after_the_others_unless_it_is_alone_untimed_or_exact():
+    for batch_s, exact, within_s in (TARGET_S, False, 1.05 * TARGET_S), (0, False, 0), (TARGET_S, True, 0):
+        node = Node(64, batch_s=batch_s, samples=1600)
+        node.session.supply.exact = exact
+        assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == 0
+        node.train(5, lambda samples, nbytes: TARGET_S / 2)
+        assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == pytest.approx(within_s)

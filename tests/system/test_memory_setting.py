@@ -85,3 +85,17 @@ def test_large_batches_take_their_room_from_the_buffers_and_are_cut_to_fit(tmp_p
         room_mb = (320 - (PROCESS_BYTES + 5 * batch_bytes) / MIB) / 2  # the reservoir is as large
         until(lambda: 0 < buffers(run)["unseen"]["mb"] < room_mb, "for a report from after that batch")
         assert "raise staging.memory_mb" in (tmp_path / "logs/stager-0.log").read_text()
+
+
+def test_a_sample_that_the_setting_has_no_room_for_is_dropped_as_such_and_training_goes_on(tmp_path):
+    huge = 'out.put(step, x=x)\n        out.put(step, "huge", x=numpy.ones((1, 4 << 20), "f4"))'
+    with headrace.LocalRun(
+        tmp_path,
+        simulation=[sys.executable, "-c", SIMULATION.replace("out.put(step, x=x)", huge), "32"],
+        training=[sys.executable, "-c", TRAINING, "1"],
+        env=ENV,
+        settings={"staging": {"memory_mb": 200}},
+    ) as run:
+        until(lambda: run.status().get("version", 0) > 3, "for training")
+        until(lambda: "samples too large" in str(headrace.overview(tmp_path)), "for the finding")
+        assert "A sample of 16.0 MB is dropped" in (tmp_path / "logs/feeder-0.log").read_text()

@@ -1,5 +1,6 @@
 """How `Trainer.accumulate` sizes and weights its parts, on a made-up clock and with no run."""
 
+from math import inf
 from random import Random
 from statistics import fmean, stdev
 from types import SimpleNamespace
@@ -100,3 +101,23 @@ def test_batch_norm_gets_no_single_sample_even_in_parts_of_two():
     accumulator = accumulation.Accumulator(Mock(), torch.optim.SGD(model.parameters()), None, model.modules())
     accumulator.run(batch := Rows(torch.randn(5, 1)), lambda part: model(part.values).mean(), 2, None)
     assert len(batch) == 5
+
+
+@pytest.mark.parametrize(("slowness", "seconds", "computed"), [(1, None, 64), (2, None, 34), (2, inf, 64)])
+def test_a_late_trainer_hands_in_what_it_has_when_its_batch_is_due(monkeypatch, slowness, seconds, computed):
+    clock, weight = [0.0], torch.ones((), dtype=torch.float64, requires_grad=True)
+    monkeypatch.setattr(accumulation, "monotonic", lambda: clock[0])
+    machine = SimpleNamespace(wants_exact=False, due_at=lambda _: began_at + 4.25)
+    accumulator = accumulation.Accumulator(
+        Mock(driver=Mock(machine=machine)), torch.optim.SGD([weight]), None
+    )
+
+    def loss_of(part: Rows) -> torch.Tensor:
+        clock[0] += slowness * len(part) / 16
+        return (weight * part.values).mean()
+
+    for _ in range(4):
+        batch, began_at, weight.grad = Rows(torch.arange(64.0, dtype=torch.float64)), clock[0], None
+        accumulator.run(batch, loss_of, 16, seconds)
+    assert len(batch) == pytest.approx(computed, abs=2 * (computed < 64))
+    torch.testing.assert_close(weight.grad, batch.values.mean())

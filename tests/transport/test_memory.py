@@ -33,6 +33,13 @@ def test_a_piece_is_held_until_its_last_view_is_gone(make_view):
     assert arena.in_use == 0 and arena.locate(arena.take(1024)) == offset
 
 
+def test_what_is_moved_in_arrives_whole_and_gives_its_own_pages_back():
+    arena, data = Arena(), np.random.default_rng(0).integers(1, 256, 2 * SHED_BYTES + 12345, np.uint8)
+    moved = arena.move_in(private := data.copy())
+    assert np.array_equal(moved, data) and arena.locate(moved) >= 0
+    assert np.count_nonzero(private) < 6 * GRAIN_BYTES  # a page that was given back reads as zeros
+
+
 def test_pieces_dropped_on_another_thread_are_never_handed_out_twice():
     arena, arrays, intact = Arena(), queue.Queue(50), []
 

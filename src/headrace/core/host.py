@@ -104,6 +104,9 @@ class Memory(Protocol):
     def take(self, nbytes: int) -> Bytes:
         """Uninitialised and 64-byte aligned. It is free again once no array or view refers to it."""
 
+    def move_in(self, private: Bytes) -> Bytes:
+        """As `take`, with these bytes. Their own pages are given back as it goes, and lose them."""
+
     def slot(self, nbytes: int) -> Bytes:
         """As `take`, for vectors of the model's size. The same few are lent in turn, round after round."""
 

@@ -146,7 +146,7 @@ class HeldPut:
         self._let_go(outgoing.span, taken)
 
     def drop_block(self, outgoing: OutgoingBlock, reason: Reason) -> None:
-        """One that was copied out of the ring, and has been on no link."""
+        """One that pins none of the ring, and has been on no link."""
         self._event_buffer.drop(outgoing.span, outgoing.nbytes, reason)
         self._event_buffer.counts["holding"] -= len(outgoing.span)
         self._let_go(outgoing.span, taken=False)

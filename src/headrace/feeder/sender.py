@@ -12,6 +12,7 @@ A stager has only so many places for feeders. While it says that all are taken, 
 moment, and the next dial joins the back of its queue. Otherwise those who put often would keep them for good.
 """
 
+import logging
 from collections import deque
 from dataclasses import dataclass, field
 from math import inf
@@ -20,9 +21,13 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, Hello, Message, Taken
+from headrace.core.settings.config import MB
+from headrace.core.stored.records import Reason
 from headrace.feeder.backlog import Backlog, Shares, reach
 from headrace.feeder.held_put import OutgoingBlock
 from headrace.ring.reader import RingReader
+
+log = logging.getLogger(__name__)
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
@@ -47,6 +52,7 @@ class _Lane:
     aside: bool = False
     taken: int = 0
     credit: int = 0  # see Taken
+    most_bytes: int = 0  # likewise
     sent_bytes: int = 0
     unanswered_bytes: int = 0
     unanswered: deque[OutgoingBlock] = field(default_factory=deque)
@@ -79,6 +85,7 @@ class Sender(Receiver):
         self._reachable: dict[int, float] = {}  # the demand weights of the groups that can be sent to
         self._reachable_without: set[int] | None = None  # who was avoided when those were worked out
         self._ticking = self._pumping = False
+        self._warned_of_bytes = 0  # the last sample that the log has called too large
         self.step_bytes = 0.0  # what the node usually keeps of a step
 
     @property
@@ -155,7 +162,7 @@ class Sender(Receiver):
             lane.unanswered_bytes -= outgoing.nbytes
             outgoing.put.answered(outgoing, lane.stager, taken=True)
             self._failures.pop(lane.stager, None)
-        lane.heard_at, lane.credit = now, message.credit
+        lane.heard_at, lane.credit, lane.most_bytes = now, message.credit, message.most_bytes
         if lane.retired or (message.crowded and now - lane.up_at > CROWDED_TURN_S):
             self._retire(lane)
         self.wake()
@@ -214,6 +221,9 @@ class Sender(Receiver):
         outgoing = self._backlog.cut(point, self._trainers)
         if outgoing is None:
             return True
+        if 0 < lane.most_bytes < outgoing.nbytes:
+            self._drop_too_large(outgoing, lane.most_bytes)
+            return True
         if not lane.unanswered:
             lane.heard_at = self._clock()
         lane.unanswered.append(outgoing)
@@ -236,6 +246,18 @@ class Sender(Receiver):
         lane.link.send(block, *outgoing.parts)
         outgoing.parts = []  # so the next block is cut into the same memory, which is mapped and in the cache
         return outgoing.chunk.whole
+
+    def _drop_too_large(self, outgoing: OutgoingBlock, most_bytes: int) -> None:
+        if outgoing.nbytes > 2 * self._warned_of_bytes:
+            self._warned_of_bytes = outgoing.nbytes
+            log.warning(
+                "A sample of %.1f MB is dropped, as a trainer node has room for none over %.0f MB: "
+                "raise staging.memory_mb, or put smaller samples.",
+                outgoing.nbytes / MB,
+                most_bytes / MB,
+            )
+        outgoing.put.unpin(outgoing)
+        outgoing.put.drop_block(outgoing, Reason.TOO_LARGE)
 
     def _rotate(self, owed: dict[int, float]) -> None:
         """Dial the groups that are owed most, and make room by retiring links to those owed nothing."""

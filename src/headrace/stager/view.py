@@ -16,6 +16,7 @@ from headrace.core.messages.testimony import Testimony, Witnesses
 from headrace.core.monitoring.trace import Recorder
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import (
+    LARGE_BYTES,
     USUAL_NODE_BYTES,
     Models,
     batch_copies,
@@ -23,6 +24,7 @@ from headrace.core.settings.memory_budget import (
     divide_trainer_node,
     fits_followers,
     headroom,
+    most_sample_bytes,
     shared_bytes,
 )
 from headrace.core.stored.event_buffer import EventBuffer
@@ -149,6 +151,7 @@ class View:
         self.budget = divide_trainer_node(self.config, self._node_bytes, models)
         self.headroom = headroom(self.config, self._node_bytes, models)
         self.shared_bytes = shared_bytes(self.config, self._node_bytes, models)
+        self.most_sample_bytes = most_sample_bytes(self.config, self._node_bytes, models)
         self._batch_room_bytes = batch_room_bytes(self.config, self._node_bytes, models)
 
     def most_batch_bytes(self, outstanding: int) -> float:
@@ -159,6 +162,14 @@ class View:
         needed = nbytes * batch_copies(outstanding) * self.trainers
         if needed > self._models.batch_bytes:
             self.make_room_for(Models(batch_bytes=needed))
+
+    def make_room_for_block(self, nbytes: int) -> bool:
+        """False if it is a sample that is too large for this node."""
+        if nbytes > self.most_sample_bytes:
+            return False
+        if self.config.staging.memory_mb and nbytes > max(LARGE_BYTES, self._models.sample_bytes):
+            self.make_room_for(Models(sample_bytes=nbytes))
+        return True
 
     def make_room_for_held_out(self, nbytes: int) -> None:
         if nbytes > max(self._models.held_out_bytes, self.budget.held_out_bytes):

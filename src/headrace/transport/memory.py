@@ -187,6 +187,13 @@ class Arena:
         loan.offset, loan.nbytes = offset, nbytes
         return array
 
+    def move_in(self, private: Bytes) -> Bytes:
+        array = self.take(len(private))
+        for at in range(0, len(private), SHED_BYTES):
+            array[at : at + SHED_BYTES] = part = private[at : at + SHED_BYTES]
+            _advise_on(part, mmap.MADV_DONTNEED)
+        return array
+
     def limit(self, nbytes: float) -> None:
         if self._warmer and self._warmer.is_alive() and nbytes < self._warmed:
             return  # it would bring pages back, so the next call does it

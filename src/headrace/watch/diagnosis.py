@@ -348,6 +348,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
         advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"
         yield Finding("fatal", "samples killed trainers", evidence, advice)
+    if large := run.count(f"dropped/{Reason.TOO_LARGE}"):
+        evidence = f"{plural(large, 'sample')} dropped, as a trainer node has no room for one of that size"
+        advice = "raise staging.memory_mb, or put smaller samples; the feeders' logs have the sizes"
+        yield Finding("too_large", "samples too large", evidence, advice)
     if refused := _refused(run):
         yield refused
     if skipped := status.get("skipped_steps"):

@@ -73,6 +73,7 @@ class BatchRef(Message):
     schemas: dict[str, bytes]  # of every kind seen so far
     mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
     is_repeat: bool = False  # see Batch
+    within_s: Seconds = 0.0  # a loop that computes in parts stops after this long; 0 for no limit
 
 
 class Recall(Message):

@@ -6,9 +6,13 @@ touched only when the load needs it.
 
 Large batches take their room from the buffers, down to a quarter of those. Beyond that a limit cuts them.
 So do the weights for followers, but they come last: where they do not fit, there are none.
+
+A buffer holds one sample however small it is, and so does a batch. So a limit also says how large a sample
+may be.
 """
 
 import math
+from bisect import bisect_left
 from typing import NamedTuple
 
 from headrace.core.settings.config import MB, Config
@@ -37,6 +41,8 @@ SAMPLE_OVERHEAD = (
 BATCH_SHARE = 0.1  # of the samples' memory: the half of that overhead which is for batches
 LEAST_BUFFER_SHARE, LEAST_BATCH_ROOM_BYTES = 0.25, 8 * MB
 BLOCK_OBJECTS_BYTES = 2048  # a block's Python objects, beyond what its buffer counts
+LARGE_BYTES = 2 * MB  # a block with more is a single sample. Any other fits wherever a model does.
+PASSING_SAMPLES = 2  # large ones: one that arrives, and one that is passed on
 LEAST_RING_BYTES = MB
 
 
@@ -50,6 +56,7 @@ class Models(NamedTuple):
     batch_bytes: int = 0  # all that their batches take: see batch_copies
     followed_bytes: int = 0  # the stager's copies of their weights, for followers
     held_out_bytes: int = 0  # what enough held-out samples to score them on would take
+    sample_bytes: int = 0  # the largest that has come, if it is large and there is a limit
 
     @property
     def nbytes(self) -> int:
@@ -89,6 +96,22 @@ def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Bu
 def batch_room_bytes(config: Config, node_bytes: float, models: Models) -> float:
     """The most that `Models.batch_bytes` may be."""
     return _divide(config, node_bytes, models)[1] if config.staging.memory_mb else math.inf
+
+
+def most_sample_bytes(config: Config, node_bytes: float, models: Models) -> float:
+    """The largest for which the node has room, in each buffer and alone in each batch."""
+
+    def is_too_large(mb: int) -> bool:
+        with_it = models._replace(sample_bytes=mb * MB, held_out_bytes=0)
+        return _least_batch_bytes(with_it) > batch_room_bytes(config, node_bytes, with_it)
+
+    if not (limit_mb := math.ceil(config.staging.memory_mb)):
+        return math.inf
+    return max(LARGE_BYTES, bisect_left(range(1, limit_mb), True, key=is_too_large) * MB)
+
+
+def _least_batch_bytes(models: Models) -> int:
+    return batch_copies(1) * max(1, models.trainers) * models.sample_bytes
 
 
 def shared_bytes(config: Config, node_bytes: float, models: Models) -> float:
@@ -137,12 +160,15 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     affordable = LEAST_UPDATES + int(max(0, limit - least) / 2 / vector / max(1, models.trainers))
     backlog = min(max(log, JOINING_UPDATES), affordable)
     left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
+    sample, sizes = models.sample_bytes, (unseen, reservoir * replays, held_out * holds_out)
+    left -= PASSING_SAMPLES * sample + sum(max(0.0, sample - size) for size in sizes if size)
+    least_open = SAMPLE_OVERHEAD * max(LEAST_SAMPLE_BYTES, open_buffers * sample)
     if not staging.held_out_mb:
-        spare_share = HELD_OUT_SHARE * (left / SAMPLE_OVERHEAD - LEAST_SAMPLE_BYTES)
+        spare_share = HELD_OUT_SHARE * (left - least_open - _least_batch_bytes(models)) / SAMPLE_OVERHEAD
         more = max(0.0, min(models.held_out_bytes - held_out, spare_share))
         held_out += more
         settled, left = settled + SAMPLE_OVERHEAD * more, left - SAMPLE_OVERHEAD * more
-    kept = max(SAMPLE_OVERHEAD * LEAST_SAMPLE_BYTES, LEAST_BUFFER_SHARE * left) if open_buffers else 0.0
+    kept = max(least_open, LEAST_BUFFER_SHARE * left) if open_buffers else 0.0
     spare = left + settled - (1 - BATCH_SHARE) * (kept + settled)
     rooms = max(LEAST_BATCH_ROOM_BYTES, spare), min(left - kept, spare - models.batch_bytes)
     beside_followers = left - models.followed_bytes

@@ -53,6 +53,7 @@ class Reason(StrEnum):
     THINNED = "thinned"  # shed by a stager that held more than training could soon take
     NO_FEEDER = "no_feeder"  # its rank ended before any feeder had read it
     OTHER_RELEASE = "other_release"  # its rank's library is of another release than its feeder
+    TOO_LARGE = "too_large"  # staging.memory_mb leaves a trainer node no room for a sample of its size
 
 
 class Phase(StrEnum):

@@ -4,6 +4,7 @@ While the loop computes, the stager knows of a *draft*, and lends it a slot to b
 step the gradient is `Submitting` (being written and checked), then `AwaitingVerdict`, and then `Settled`.
 """
 
+import math
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal
@@ -148,6 +149,11 @@ class OwnGradients:
         return [*self._close_draft(), Abandon(ref.batch, why, samples), ev.FreeBatch(ref.batch)]
 
     # Computing a gradient.
+
+    def due_at(self, batch: int | None) -> float:
+        """When a loop that computes this batch in parts should stop."""
+        ref = None if batch is None else self._batches.in_loop.get(batch)
+        return self._began_at + ref.within_s if ref and ref.within_s else math.inf
 
     def on_ready(self, takes_next: bool, now: float) -> Effects:
         if (takes_next and not self._batches.has_next) or not self._may_compute(now):

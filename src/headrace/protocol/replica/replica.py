@@ -111,6 +111,9 @@ class ReplicaMachine:
     def wants_exact(self) -> bool:
         return self._batches.limits.exact
 
+    def due_at(self, batch: int | None) -> float:
+        return self._gradients.due_at(batch)
+
     @property
     def next_retry(self) -> int | None:
         return self._batches.next_retry

@@ -76,6 +76,7 @@ class BatchServed:
     schemas: dict[str, bytes]
     scale: float  # the share of a full batch that the trainer has time for
     filled_share: float  # of the places for fresh samples, those that went to replays
+    within_s: float = 0.0  # see BatchRef
 
 
 @dataclass(slots=True)

@@ -53,7 +53,9 @@ class Supply:
     def on_served(self, served: ev.BatchServed) -> BatchRef:
         self.batches[served.number], self.wants, self._untaken = served.batch, False, served.number
         self.scale, self.filled_share = served.scale, served.filled_share
-        return BatchRef(served.number, served.batch.parts, served.schemas, self.mark)
+        return BatchRef(
+            served.number, served.batch.parts, served.schemas, self.mark, within_s=served.within_s
+        )
 
     def on_abandon(self, abandon: Abandon) -> Effects:
         batch = self.batches.pop(abandon.batch)

@@ -12,6 +12,7 @@ from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.protocol.replica.supply import Supply
+from headrace.protocol.round.times import LONGEST_BATCH_S
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of, fits, without
 from headrace.stager.samples.packing import TOLERANCE, Mould, Packer
@@ -24,6 +25,8 @@ log = logging.getLogger(__name__)
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
 MIN_SCALE = 1 / 16
+# Times a batch's usual time. With 1, a loop that stops by it could never show that batches now take longer.
+LATEST = 1.05
 
 Fits = Callable[[int, int], bool]  # whether a batch may have this many samples and bytes
 
@@ -110,7 +113,7 @@ class Batcher:
             )
 
         def allowed(samples: int, nbytes: int) -> bool:
-            if nbytes > room_bytes and samples > FEWEST_SAMPLES:
+            if nbytes > room_bytes and samples > 1:
                 return False
             return samples <= session.supply.size and (
                 samples == 1 or not session.supply.max_bytes or nbytes <= session.supply.max_bytes
@@ -133,13 +136,23 @@ class Batcher:
         buffer.give_back(self._carried)
         return batch, nbytes
 
+    def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
+        """After how long the others would be waiting for this batch; 0 if unknown, or if it must be whole."""
+        assignment = self._view.assignment
+        if not (assignment and assignment.round.batch_s and samples) or session.supply.exact:
+            return 0.0
+        if not (own_s := session.speed.cost.predict_s(samples, nbytes)):
+            return 0.0
+        usual_s = max(own_s, assignment.round.batch_s, session.supply.like_s)
+        return min(max(LATEST * usual_s, usual_s + self._slack_s()), LONGEST_BATCH_S)
+
     def padding(self, session: TrainerSession, draws: list[Draw]) -> list[Draw]:
         """Repeats of a short batch's own samples, which make it exact if memory allows that."""
         if not (session.supply.exact and draws):
             return []
         missing = session.supply.size - count_of(draws)
         whole_bytes = sum(draw.nbytes for draw in draws) * session.supply.size / count_of(draws)
-        if whole_bytes > self._room_bytes(session) and session.supply.size > FEWEST_SAMPLES:
+        if whole_bytes > self._room_bytes(session):
             return []
         repeats = [replace(draw, fresh=False, is_redone=False) for draw in draws]
         return split(repeats * -(-missing // count_of(draws)), missing)[0]

@@ -21,6 +21,7 @@ from dataclasses import dataclass
 
 from headrace.core.host import Link
 from headrace.core.settings.config import MB
+from headrace.core.settings.memory_budget import LARGE_BYTES
 from headrace.stager.view import View
 
 MIN_COMPUTE_S = 0.005
@@ -33,7 +34,6 @@ AGE_SHARE, AGE_BOUNDS_S = 0.75, (0.5, 2.0)
 QUEUE_S = 0.025  # the credit is what arrives in this time, at the best recent rate
 LEAST_CREDIT_BYTES = 2 * MB
 RATE_OVER_S, RATE_HALF_LIFE_S = 0.1, 30.0
-LARGE_BYTES = 2 * MB
 # A large block that arrives more slowly holds up no other: its sender may be paused, or its link poor.
 LEAST_BYTES_PER_S, LEAST_TURN_S = 50 * MB, 0.2
 MOST_BORROWED = 0.5  # of the unseen buffer

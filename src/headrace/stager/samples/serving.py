@@ -194,7 +194,8 @@ class BatchServer:
         batch = ServedBatch(
             parts, draws, count_of(served), nbytes, view.clock(), measures=self._ranges.news_in(draws)
         )
-        return BatchServed(self._batches, batch, schemas, scale, filled_share)
+        within_s = self.batcher.within_s(session, batch.samples, nbytes)
+        return BatchServed(self._batches, batch, schemas, scale, filled_share, within_s)
 
 
 class ReplayAllowance:

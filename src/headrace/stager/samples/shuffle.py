@@ -78,8 +78,7 @@ class Inlet(Receiver):
         if not isinstance(message, Block) or self._view.closing:
             return self._close()
         if len(payload) > TRUSTED_BYTES:
-            private, payload = payload, self._view.memory.take(len(payload))
-            payload[:] = private
+            payload = self._view.memory.move_in(payload)
         try:
             if not 0 <= message.span.lo < message.span.hi <= message.span.put.count <= MAX_COUNT:
                 raise ValueError("its priorities are out of range")
@@ -123,7 +122,9 @@ class Inlet(Receiver):
     def _answer(self) -> None:
         self._at_answer: tuple[int, float] = self.link.received, self._view.clock()
         self._answered, self._window = self._taken, self._shuffler.window
-        self.link.send(Taken(self._taken, self._window, self._shuffler.gate.credit, self._shuffler.crowded))
+        credit, most_bytes = self._shuffler.gate.credit, self._view.most_sample_bytes
+        most_bytes = int(most_bytes) if math.isfinite(most_bytes) else 0
+        self.link.send(Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes))
 
 
 @dataclass(slots=True)
@@ -477,7 +478,10 @@ class Shuffler:
     def _keep(self, arrival: Arrival) -> None:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
-        if not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
+        if not self._view.make_room_for_block(nbytes := len(arrival.columns.data)):
+            event_buffer.drop(block.span, nbytes, Reason.TOO_LARGE)  # its sender has more room
+            event_buffer.counts["holding"] -= len(block.span)
+        elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)

@@ -1,8 +1,9 @@
-"""`Trainer.accumulate`: one batch's gradient, computed in parts, and for only as long as the loop has said.
+"""`Trainer.accumulate`: one batch's gradient, computed in parts, and only until its time is up.
 
-Where compute times vary at random, a round waits for its unluckiest trainer. If all go through parts for the
-same time instead, a lucky one does more of them. The last are cut to the time that is left, so that all
-finish well within a part's time of each other.
+Where compute times vary at random, a round waits for its unluckiest trainer. So one that is late stops when
+the others will have finished, which its stager tells it with the batch. Or the loop names a time of its own,
+and asks for more than fits in that. The last parts are cut to the time that is left, so that all finish well
+within a part's time of each other.
 
 The batch is still one gradient from one version. It is shortened to the parts that were computed, and is
 weighted by their samples (P5). The stager takes the rest back. The last part is known after its forward
@@ -11,7 +12,6 @@ pass, so its backward pass completes the mean, which leaves as that pass goes.
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from math import inf
 from numbers import Integral, Real
 from statistics import median_low
 from time import monotonic
@@ -46,7 +46,8 @@ class Accumulator:
     ) -> float:
         """Returns the mean loss."""
         self._check(size, seconds)
-        until = monotonic() + (inf if seconds is None else seconds)
+        driver = self._driver
+        until = driver.machine.due_at(driver.number_of(batch)) if seconds is None else monotonic() + seconds
         try:
             return self._go_through(batch, loss_of, min(int(size), len(batch)), until)
         except BaseException:  # or a step would credit the first parts' gradient to the whole batch (P2)

@@ -15,7 +15,7 @@ const REASONS = {
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
   held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
-  fatal: ["critical", "killed its trainers"],
+  fatal: ["critical", "killed its trainers"], too_large: ["critical", "too large for a trainer node"],
   no_feeder: ["critical", "no feeder read it"], other_release: ["critical", "of another release"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
   link_lost: ["critical", "its link broke"], rolled_back: ["critical", "undone by a restore"],
