@@ -12,6 +12,10 @@ with `slow_`. Offline training gets the same samples, and as many rounds as the 
 Further runs are split into jobs, or lose their stagers (jobs.py). `requeue_loss_ratio` and `churn_loss_ratio`
 are their held-out losses in the worst third of the run, over one undisturbed job's. `reported_loss_error` is
 how far Headrace's own held-out loss is from the true one after those jobs, as a share of it.
+
+`worst_phase_ratio` is for a run with a `replay_share` of 0.1, whose stream has three regimes, one of them a
+burst (phases.py). It is the held-out loss over offline training's, in the regime where that is highest. Its
+target of 1.1 is not judged yet. `--only-phases` runs just that.
 """
 
 import argparse
@@ -27,6 +31,7 @@ import torch
 import headrace
 from benchmarks.learning.jobs import compare_jobs
 from benchmarks.learning.offline import Stream, fit, shuffled, tied_to_space
+from benchmarks.learning.phases import Phases, compare_phases
 from benchmarks.learning.roles import Experiment, command, intake_counts, slowed
 from headrace.examples.turbulence.evaluate import Score, score
 from headrace.examples.turbulence.surrogate import Surrogate
@@ -139,6 +144,7 @@ def main(argv: list[str]) -> dict:
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--steps", type=int, default=Experiment.steps, help="of the simulation")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="leave the run directories here")
+    parser.add_argument("--only-phases", action="store_true", help="measure only worst_phase_ratio")
     options = parser.parse_args(argv)
     torch.set_num_threads(1)
 
@@ -146,8 +152,11 @@ def main(argv: list[str]) -> dict:
     with tempfile.TemporaryDirectory(prefix="headrace-learning-") as scratch:
         for seed in options.seeds:
             experiment, directory = Experiment(seed, options.steps), Path(options.keep or scratch)
-            overloaded = compare(experiment, directory / f"seed-{seed}")
-            runs.append(overloaded | compare_slow(slowed(experiment), directory / f"seed-{seed}-slow"))
+            runs.append(compare_phases(Phases(seed), directory / f"seed-{seed}-phases"))
+            if options.only_phases:
+                continue
+            runs[-1] |= compare(experiment, directory / f"seed-{seed}")
+            runs[-1] |= compare_slow(slowed(experiment), directory / f"seed-{seed}-slow")
             runs[-1] |= compare_trained_on(
                 replace(experiment, train_on=TRAIN_ON), directory / f"seed-{seed}-on"
             )
@@ -158,9 +167,9 @@ def main(argv: list[str]) -> dict:
         for key, value in runs[0].items()
         if isinstance(value, float)
     }
-    promises_held = all(
-        run[f"{part}promises_held"] for run in runs for part in ("", "slow_", "trained_on_", "jobs_")
-    )
+    promises_held = all(held for run in runs for key, held in run.items() if key.endswith("promises_held"))
+    if options.only_phases:
+        return {**medians, "promises_held": promises_held, "passed": promises_held, "runs": runs}
     passed = (
         promises_held
         and medians["overload"] >= LEAST_OVERLOAD

@@ -91,6 +91,16 @@ def test_long_after_a_short_burst_it_is_still_told_apart_and_weighs_what_was_off
     assert len(weights._stretches) <= MOST_STRETCHES
 
 
+@pytest.mark.parametrize("replay_share", [0.02, 0.1])
+def test_where_replays_are_few_a_burst_leaves_the_beginning_most_of_its_share(replay_share):
+    weights, births = ReplayWeights(replay_share), np.arange(100) + 0.5
+    offered = np.where((births > 45) & (births < 55), 5.0, 1.0)
+    for born, load in zip(births, offered, strict=True):
+        weights.note_held(born, 500, 0.3 / load, 1)
+    of_share = weights.weigh(None)(births) / (offered / offered.mean())
+    assert of_share[:45].min() > 0.9 and of_share[45:55].min() > 1
+
+
 @pytest.mark.parametrize("chance", [1.0, 0.2])
 @pytest.mark.parametrize("reason", [Reason.SKIPPED, Reason.NON_FINITE, Reason.FATAL, Reason.TOO_OLD])
 def test_samples_that_were_not_wanted_are_not_made_up_for(reason, chance):

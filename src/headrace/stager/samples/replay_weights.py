@@ -57,7 +57,9 @@ class Loads:
 
 class ReplayWeights:
     def __init__(self, replay_share: float) -> None:
-        self._fresh_per_replay = (1 - replay_share) / replay_share if replay_share else 0.0
+        # The fresh samples for each replay. But few replays cannot make up for many fresh samples: they would
+        # all go to a burst, and the rest of the run would be forgotten. So the fewer, the less they try.
+        self._make_up = MAKE_UP * min(replay_share, 1 - replay_share) / max(replay_share, 1 - replay_share)
         self._stretches: list[Stretch] = []
         self._starts: list[float] = []
         self._offered = 0.0  # in all stretches, without the weights of the drop policy
@@ -93,7 +95,7 @@ class ReplayWeights:
         if self.has_lost:
             self.loads = Loads(max(1.0, self._offered / float(kept.sum())), starts.tolist(), fair.tolist())
         # A sample's replays add up as the logarithm of the run's length, so what makes up for it must fade.
-        made_up = MAKE_UP * self._fresh_per_replay * (fair - 1) * kept.cumsum() / kept.sum()
+        made_up = self._make_up * (fair - 1) * kept.cumsum() / kept.sum()
         weights = np.clip(np.maximum(fair + made_up, LEAST_PART * fair), 1 / MOST_WEIGHT, MOST_WEIGHT)
         weights *= kept.sum() / (weights * kept).sum()
 
