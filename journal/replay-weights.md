@@ -53,3 +53,27 @@ Nothing was changed for it.
 
 The outside check found it on a busy machine, where a light load is in doubt for a while: replays were weighted, and their weights went into their chances, down to 0.12, though nothing was ever dropped.
 The weights now enter the chances only once that stager has lost something. The price is that a loss weighted by the chances corrects twice for a backlog, until the first drop.
+
+## With few replays, the make-up crowded out the beginning
+
+The make-up grew with the fresh samples for each replay, so at a `replay_share` of 0.1 it was nine times as strong. Nearly all replays then went to the burst.
+`python -m benchmarks learning --only-phases` has three regimes, of which the second is a burst of five times the load for a tenth of the run. Its network forgets readily, so its ratios are high.
+
+The rules were first raced offline, on that stream and network, with no Headrace. Each figure is the held-out loss over offline training's, as the mean of three seeds.
+
+| `replay_share` 0.1 | First | Burst | Last |
+|---|---|---|---|
+| As it was | 5.04 | 1.80 | 1.09 |
+| No stronger than at 0.5 | 3.04 | 1.79 | 1.11 |
+| **The fewer the replays, the weaker** | 2.39 | 2.12 | 1.08 |
+| No make-up: in proportion to what was offered | 2.16 | 2.15 | 1.04 |
+| No weights at all | 1.88 | 3.25 | 1.09 |
+| No make-up, and the burst gets its share of fresh samples afterwards | 1.91 | 1.13 | 1.69 |
+| No make-up, and the last tenth of the versions are replays alone | 1.46 | 1.64 | 1.17 |
+MORE
+
+At 0.25 the worst regime had 2.75 as it was, 1.64 with the chosen rule and 1.79 with no make-up. At 0.5 the rule changes nothing, and there the make-up helps the burst: 1.21 against 1.40.
+
+REAL
+
+**The target of 1.1 is missed by far.** A burst that is given its fresh samples later only takes them from the last regime, and leaves the first as it was, so [that](bugs/bug-818-burst-under-overload.md) was again not built.

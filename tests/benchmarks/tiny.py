@@ -150,6 +150,14 @@ def recover(directory):
 
 
 @tiny
+def phases(directory):
+    """A part of `learning`."""
+    benchmark = module("learning.phases")
+    result = benchmark.compare_phases(benchmark.Phases(steps=1), directory / "run")
+    assert result["phases_promises_held"] and result["worst_phase_ratio"] > 0
+
+
+@tiny
 def rounding(_):
     assert main("rounding", "--models example --seeds 0 --versions 2")["int8_ratio_example"] > 0
 

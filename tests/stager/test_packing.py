@@ -129,6 +129,22 @@ def test_batches_that_take_one_time_anyway_are_not_packed(sigma, cost):
     assert {count_of(draws) for draws, _, _ in batches[-50:]} == {SIZE}
 
 
+def test_where_samples_cost_as_well_as_bytes_no_batch_of_many_small_ones_is_late():
+    node = warmed(16 * SIZE, FULL_BYTES)
+    batches = node.train(
+        400, lambda n, nbytes: 0.9 * TARGET_S * (n / SIZE) ** 0.4 * (nbytes / FULL_BYTES) ** 0.6
+    )
+    assert node.batcher.packer.status
+    assert max(took_s for _, _, took_s in batches[200:]) < 1.1 * packing.LEAN * TARGET_S
+
+
+@pytest.mark.parametrize("limits", [(3, 0), (SIZE, MEAN_BYTES // 2), (SIZE, 0)])
+@pytest.mark.parametrize("slowness", [1, 100])
+def test_no_batch_is_empty_however_tight_its_limits_or_slow_its_trainer(limits, slowness):
+    batches = warmed(*limits).train(300, lambda *sizes: slowness * seconds(*sizes))
+    assert all(0 < count_of(draws) <= limits[0] for draws, _, _ in batches)
+
+
 def test_a_large_batch_is_packed_in_runs_of_samples():
     node = Node(1024, batch_s=packing.LEAN * TARGET_S, sigma=2, samples=160_000)
     batches = node.train(60, lambda _, nbytes: TARGET_S * nbytes / 1024 / MEAN_BYTES)[20:]

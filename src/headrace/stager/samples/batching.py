@@ -166,7 +166,7 @@ class Batcher:
         if not (assignment and assignment.round.batch_s and cost.can_shrink) or supply.exact:
             return None
         usual, mean = self.usual_size(session), self._mean_bytes()
-        if supply.size <= FEWEST_SAMPLES or self._buffer.reservoir.reshaped_kinds or not mean:
+        if supply.size <= FEWEST_SAMPLES or self._buffer.has_unlike_shapes or not mean:
             return None
         spread_bytes = self.packer.sizes.spread(usual)
         spread_s = cost.predict_s(usual, usual * mean + spread_bytes) - cost.predict_s(usual, usual * mean)
@@ -174,11 +174,13 @@ class Batcher:
             return None
         batch_s = assignment.round.batch_s
         limit_bytes = min(supply.max_bytes or math.inf, self._room_bytes(session))
-        is_cut = self.scale(session) < 1
-        aim_bytes = min(limit_bytes, cost.bytes_in(batch_s, usual) if is_cut else supply.size * mean)
+        cut_bytes = max(cost.bytes_in(batch_s, usual), MIN_SCALE * self._full_samples(session) * mean)
+        aim_bytes = min(limit_bytes, cut_bytes if self.scale(session) < 1 else supply.size * mean)
         most_bytes = min(limit_bytes, max(aim_bytes, cost.bytes_in(batch_s + self._slack_s() / 2, usual)))
         long_bytes = max(most_bytes, cost.bytes_in(batch_s + self._slack_s(), 1))
-        return Mould(self.shortlist.trainers, usual, supply.size, aim_bytes, most_bytes, long_bytes)
+        return Mould(
+            self.shortlist.trainers, usual, supply.size, aim_bytes, most_bytes, long_bytes, cost.predict_s
+        )
 
     def _pack(self, session: TrainerSession, mould: Mould, fill: bool) -> tuple[list[Draw], list[Draw]]:
         """A batch, and the rest of the pool."""
@@ -194,7 +196,6 @@ class Batcher:
             0 < max_age_s < 2 * (view.host.now() - x.block.born) for x in packer.long if x.fresh
         )
         batch, rest = packer.pack(self._take_carried(), mould, more, is_long_due)
-        packer.report(mould, session.speed.cost.predict_s)
         return batch, [buffer.spare(x, apart=True) if x.nbytes > mould.long_bytes else x for x in rest]
 
     def _pick_like_the_others(self, session: TrainerSession, fill: bool) -> list[Draw]:

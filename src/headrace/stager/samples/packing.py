@@ -21,6 +21,7 @@ from headrace.stager.samples.blocks import Draw, count_of
 
 TOLERANCE = 0.03  # of a batch's time, since predictions err as much
 POOL_BATCHES = 3  # the most that a pool holds, in samples
+NEARLY_ALL = 0.9  # of the samples that were asked for
 DRAWN_AT_ONCE = 0.5  # of a batch
 
 # For each trainer.
@@ -70,6 +71,22 @@ class Mould(NamedTuple):
     aim_bytes: float  # with these it is full
     most_bytes: float
     long_bytes: float  # a sample with more is long
+    predict_s: Callable[[float, float], float]  # from samples and bytes
+
+    def has_room_for(self, samples: int, nbytes: int) -> bool:
+        if samples > self.most_samples or nbytes > self.most_bytes:
+            return False
+        return samples <= self.usual or self._takes(samples, nbytes, self.most_bytes) <= 1 + TOLERANCE
+
+    def is_full(self, samples: int, nbytes: int) -> bool:
+        if samples > self.usual and self._takes(samples, nbytes, self.aim_bytes) >= 1 - TOLERANCE:
+            return True
+        least = NEARLY_ALL * self.usual if self.usual >= self.most_samples else 1
+        return nbytes >= (1 - TOLERANCE) * self.aim_bytes and samples >= least
+
+    def _takes(self, samples: int, nbytes: int, usual_bytes: float) -> float:
+        """Its time over that of the usual count with those bytes. More samples may cost more."""
+        return self.predict_s(samples, nbytes) / self.predict_s(self.usual, usual_bytes)
 
 
 class _Piece(NamedTuple):
@@ -88,39 +105,41 @@ class Packer:
         self, pool: list[Draw], mould: Mould, more: Callable[[int, list[Draw]], list[Draw]], is_long_due: bool
     ) -> tuple[list[Draw], list[Draw]]:
         """A batch, and what is left of the pool, the oldest first. `more` draws so many beside these."""
-        pieces = list(_pieces(pool, mould))
+        pieces = sorted(_pieces(pool, mould), key=lambda each: -each.draw.passed_over)
         while True:
             long = [each for each in pieces if each.nbytes > mould.long_bytes]
             usual = [each for each in pieces if each.nbytes <= mould.long_bytes]
             if long and (is_long_due or _has_waited([each.draw for each in long], mould, LONG_GRACE)):
                 batch = long[:1]
+                if usual or len(long) > 2 * MOST_LONG * mould.trainers:  # or else it needs a partner
+                    break
+            elif mould.is_full(*_totals(batch := _fill(usual, mould))):
                 break
-            batch, drawn = _fill(usual, mould), sum(each.samples for each in pieces)
-            if _is_full(batch, mould) or drawn >= POOL_BATCHES * mould.usual:
+            if (drawn := _totals(usual)[0]) >= POOL_BATCHES * mould.usual:
                 break
             wanted = max(mould.usual - drawn, math.ceil(DRAWN_AT_ONCE * mould.usual))
             # A long replay that is drawn again as it waits is served twice, or it would have too few turns.
             if not (others := more(wanted, [each.draw for each in usual])):
-                if long and 2 * sum(each.nbytes for each in batch) < mould.aim_bytes:  # it would idle instead
+                if long and 2 * _totals(batch)[1] < mould.aim_bytes:  # it would idle instead
                     batch = long[:1]
                 break
             pieces += _pieces(others, mould)
-        if len(batch) == 1 and batch[0].samples == 1:  # BatchNorm refuses one sample
+        if _totals(batch)[0] == 1:  # BatchNorm refuses one sample
             partners = (each for each in pieces if each.draw.span != batch[0].draw.span)
-            batch += sorted(partners, key=lambda each: (each.samples, each.nbytes))[:1]
+            batch += sorted(partners, key=lambda each: each.nbytes)[:1]
         served = set(map(id, batch))
         rest = [each for each in pieces if id(each) not in served]
         for each in rest:
             each.draw.passed_over += 1
         self.long = [each.draw for each in rest if each.nbytes > mould.long_bytes]
+        self._report(mould)
         return _joined([each.draw for each in batch]), _joined([each.draw for each in rest])
 
-    def report(self, mould: Mould, predict_s: Callable[[float, float], float]) -> None:
-        """Call after `pack`."""
+    def _report(self, mould: Mould) -> None:
         long = self.long[: mould.trainers]
         self.status = PackingStatus(
             sample_bytes=LEAN * self.sizes.mean,
-            long_s=max((predict_s(1, each.nbytes) for each in long), default=0.0),
+            long_s=max((mould.predict_s(1, each.nbytes) for each in long), default=0.0),
             long_share=len(long) / mould.trainers,
             is_due=bool(long) and _has_waited(self.long, mould, 0),
         )
@@ -149,10 +168,8 @@ def _pieces(draws: list[Draw], mould: Mould) -> Iterator[_Piece]:
                 yield _Piece(piece, hi - lo, nbytes)
 
 
-def _is_full(batch: list[_Piece], mould: Mould) -> bool:
-    samples, nbytes = sum(each.samples for each in batch), sum(each.nbytes for each in batch)
-    is_by_count = mould.usual >= mould.most_samples
-    return nbytes >= (1 - TOLERANCE) * mould.aim_bytes and (not is_by_count or samples >= 0.9 * mould.usual)
+def _totals(pieces: list[_Piece]) -> tuple[int, int]:
+    return sum(each.samples for each in pieces), sum(each.nbytes for each in pieces)
 
 
 def _fill(pool: list[_Piece], mould: Mould) -> list[_Piece]:
@@ -162,9 +179,7 @@ def _fill(pool: list[_Piece], mould: Mould) -> list[_Piece]:
     batch: list[_Piece] = []
     samples = nbytes = 0
     for each in (pool[at] for at in order):
-        if not batch or (
-            samples + each.samples <= mould.most_samples and nbytes + each.nbytes <= mould.most_bytes
-        ):
+        if not batch or mould.has_room_for(samples + each.samples, nbytes + each.nbytes):
             batch.append(each)
             samples, nbytes = samples + each.samples, nbytes + each.nbytes
     return batch

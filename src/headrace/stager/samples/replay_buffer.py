@@ -48,6 +48,12 @@ class ReplayBuffer(UnseenBuffer):
     def reservoir_fill(self) -> float:
         return (self.reservoir.nbytes + self.undone.nbytes) / self._reservoir_bytes
 
+    @property
+    def has_unlike_shapes(self) -> bool:
+        """Whether some samples of a kind that are here cannot share a batch."""
+        shapes = self.shapes.samples
+        return len(dict(shapes.keys())) < len(shapes) or bool(self.reservoir.reshaped_kinds)
+
     def resize(self, unseen_bytes: float, reservoir_bytes: float) -> None:
         self._unseen.capacity, self._reservoir_bytes = unseen_bytes, reservoir_bytes
         self._evict_overflow()

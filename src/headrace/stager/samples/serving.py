@@ -72,7 +72,7 @@ class BatchServer:
                 continue
             has_waited = waited_s > SHORT_BATCH_AFTER_S and not exact
             is_due = has_waited or view.assignment.samples.last_samples or buffer.fill > 0.5
-            if exact and size > 1 and self._has_unlike_shapes():
+            if exact and size > 1 and buffer.shapes.samples and buffer.has_unlike_shapes:
                 if not (choice := self._choose_form(session, is_due)):
                     self._awaits_a_shape = True
                     return
@@ -141,13 +141,6 @@ class BatchServer:
         if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
         return buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S
-
-    def _has_unlike_shapes(self) -> bool:
-        """Whether fresh samples wait, and some of a kind that are here cannot share a batch."""
-        shapes = self._buffer.shapes.samples
-        return bool(shapes) and (
-            len(dict(shapes.keys())) < len(shapes) or bool(self._buffer.reservoir.reshaped_kinds)
-        )
 
     def _choose_form(self, session: TrainerSession, is_due: bool) -> tuple[bool, dict[str, bytes]] | None:
         """Whether replays fill an exact batch, and its schemas. None if it is better to wait."""
