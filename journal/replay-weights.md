@@ -70,10 +70,18 @@ The rules were first raced offline, on that stream and network, with no Headrace
 | No weights at all | 1.88 | 3.25 | 1.09 |
 | No make-up, and the burst gets its share of fresh samples afterwards | 1.91 | 1.13 | 1.69 |
 | No make-up, and the last tenth of the versions are replays alone | 1.46 | 1.64 | 1.17 |
-MORE
+| The chosen rule, and that close | 1.37 | 1.54 | 1.18 |
+| No make-up, and few replays of the latest three tenths of the run | 2.08 | 2.21 | 1.13 |
+| No make-up, and replays have half of each batch's weight | 1.32 | 1.63 | 1.47 |
 
 At 0.25 the worst regime had 2.75 as it was, 1.64 with the chosen rule and 1.79 with no make-up. At 0.5 the rule changes nothing, and there the make-up helps the burst: 1.21 against 1.40.
 
-REAL
+Real runs, of three seeds on busy cores, agree with that. `worst_phase_ratio` is the median of the worst regimes, and fell from **3.63 to 1.96**.
+
+| | First | Burst | Last |
+|---|---|---|---|
+| As it was | 3.63, 3.04, 5.55 | 1.67, 1.63, 1.94 | 1.16, 1.12, 1.15 |
+| Now | 1.96, 1.80, 2.62 | 1.90, 1.96, 2.04 | 1.00, 1.03, 1.18 |
 
 **The target of 1.1 is missed by far.** A burst that is given its fresh samples later only takes them from the last regime, and leaves the first as it was, so [that](bugs/bug-818-burst-under-overload.md) was again not built.
+The best of the rest is a close on replays alone, which `train_on_versions` gives. Weights by sample would need a change to every loss.

@@ -39,7 +39,7 @@ def accumulate(monkeypatch, size=16, exact=False, fixed=0.0, spread=0.3) -> tupl
     clock, random, sizes, times_s = [0.0], Random(0), [], []
     monkeypatch.setattr(accumulation, "monotonic", lambda: clock[0])
     weight = torch.ones((), dtype=torch.float64, requires_grad=True)
-    parts = Mock(driver=Mock(machine=SimpleNamespace(wants_exact=exact)))
+    parts = Mock(driver=Mock(machine=SimpleNamespace(wants_exact=exact, due_at=lambda _: inf)))
     accumulator = accumulation.Accumulator(parts, torch.optim.SGD([weight], 0.1), None)
 
     def loss_of(rows: Rows) -> torch.Tensor:
@@ -86,7 +86,7 @@ def test_no_part_is_cut_to_one_sample_or_has_more_than_was_asked(monkeypatch, si
 )
 def test_with_time_to_spare_every_sample_is_computed(size, expected, seconds, exact):
     weight, sizes = torch.ones((), dtype=torch.float64, requires_grad=True), []
-    parts = Mock(driver=Mock(machine=SimpleNamespace(wants_exact=exact)))
+    parts = Mock(driver=Mock(machine=SimpleNamespace(wants_exact=exact, due_at=lambda _: inf)))
     accumulator = accumulation.Accumulator(parts, torch.optim.SGD([weight], 0.1), None)
     values = torch.arange(sum(expected), dtype=torch.float64)
     accumulator.run(
@@ -98,7 +98,8 @@ def test_with_time_to_spare_every_sample_is_computed(size, expected, seconds, ex
 
 def test_batch_norm_gets_no_single_sample_even_in_parts_of_two():
     model = torch.nn.BatchNorm1d(1)
-    accumulator = accumulation.Accumulator(Mock(), torch.optim.SGD(model.parameters()), None, model.modules())
+    parts = Mock(driver=Mock(machine=Mock(due_at=lambda _: inf)))
+    accumulator = accumulation.Accumulator(parts, torch.optim.SGD(model.parameters()), None, model.modules())
     accumulator.run(batch := Rows(torch.randn(5, 1)), lambda part: model(part.values).mean(), 2, None)
     assert len(batch) == 5
 
