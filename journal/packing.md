@@ -35,7 +35,15 @@ That is a bias by size which no count of samples shows. With half, it is about t
 The share hardly depends on these. The choice, 0.93 with a pool of 3 and 6 batches, is for the mix and the waits. A pool that is asked for the full mean runs out of large samples and clogs with small ones.
 A little less, and it runs short of small ones, which only makes a batch of fewer samples in the same time.
 
-RESULTS
+The first form of the packer, which aimed at the full mean, was also raced on the frozen workloads, with 20 ms for an update and three seeds.
+
+| Case | Share: before; packed | Waiting for others | p99 wait, steps |
+|---|---|---|---|
+| `heavy` | 0.769; 0.781 | 0.152; 0.132 | 5.2; 5.7 |
+| `calm` | 0.743; 0.747 | 0.168; 0.154 | 2.1; 2.0 |
+| `heavy`, by count | 0.665; 0.717 | 0.247; 0.177 | 5.2; 7.5 |
+
+**All of these are from the simulator.** `heavy` was not timed with real processes, and no held-out loss was measured.
 
 **The roofline.** With a spread of 0.1 the last of 8 equal batches takes 1.145 times the mean. After packing, nearly all batches in `heavy` are within 3% of full, so that noise is what is left of the wait.
 
