@@ -65,13 +65,14 @@ def test_an_update_is_repeated_from_a_copy_on_the_device_or_the_host(
 ):
     monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
     if not has_room:
-        monkeypatch.setattr("headrace.trainer.state.agreed_copy.SHARE_OF_FREE", 0)
+        monkeypatch.setattr("headrace.trainer.state.tensor_copies.SHARE_OF_FREE", 0)
     model, replica = pair = make(lambda: build().to(device), optimizer, clip_norm=0.1)
+    replica.reserve_copy(on_host=False)
     for version in (1, 2, 3):
         first, second = twice(replica, np.abs(mean_of(replica, version)))
         assert first == second
         places = {copy.device for copy in replica._copy.tensors._copies}
-        assert (device in places) == (device.type == "cpu" or (has_room and version > 1))
+        assert (device in places) == (device.type == "cpu" or has_room)
         train([pair], device)
     assert all(tensor.device == device for tensor in (*model.parameters(), *model.buffers()))
 

@@ -109,7 +109,7 @@ class Replica:
     def digest(self) -> int:
         return digest_of(self.state)
 
-    check_digest = digest
+    check_digest = check_before_step = digest
 
     def refuse_scripts_change(self) -> None:
         raise HeadraceError(CHANGED)

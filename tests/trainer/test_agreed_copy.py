@@ -14,9 +14,9 @@ from headrace.core.messages import Load, Reached, Update
 from headrace.core.stored.records import Decision
 from headrace.trainer import device
 from headrace.trainer.loop.driver import ReplicaDriver
-from headrace.trainer.state import agreed_copy
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
+from headrace.trainer.state.tensor_copies import TensorCopies
 from tests.trainer.test_replica import (
     SCHEDULERS,
     Both,
@@ -197,8 +197,8 @@ def test_threads_copy_every_byte(threads, monkeypatch):
     kinds = torch.float32, torch.bfloat16, torch.complex64
     tensors = [torch.randn(rows, 1001, dtype=kind) for kind in kinds for rows in (0, 3, 137, 700)]
     tensors += [torch.randn(500, 301).t(), tensors[-1].clone().conj(), torch.randn(600, 600) > 0]
-    before, copies = device.hash_tensors(tensors), agreed_copy.TensorCopies()
-    copies.keep(tensors, knows_peak=True)
+    before, copies = device.hash_tensors(tensors), TensorCopies()
+    copies.keep(tensors)
     for tensor in tensors:
         tensor.zero_()
     copies.put_back(tensors)
@@ -206,7 +206,7 @@ def test_threads_copy_every_byte(threads, monkeypatch):
 
 
 def test_an_owed_tensor_that_is_listed_twice_has_both_its_copies():
-    tensor, kept = torch.zeros(9), agreed_copy.TensorCopies()
-    kept.keep([tensor, tensor], False)
-    kept.keep([tensor.add_(1), tensor], False, later=[tensor])
+    tensor, kept = torch.zeros(9), TensorCopies()
+    kept.keep([tensor, tensor])
+    kept.keep([tensor.add_(1), tensor], later=[tensor])
     assert all(torch.equal(copy, tensor) for copy in kept.put_back([]))

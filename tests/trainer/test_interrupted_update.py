@@ -23,7 +23,7 @@ class Replica:
     def digest(self):
         return self.state
 
-    check_digest = digest
+    check_digest = check_before_step = digest
 
     def load(self, data):
         self.state = GOOD

@@ -47,7 +47,8 @@ class SilentStager:
 @pytest.mark.parametrize("waits_for", ["a batch", "an update"])
 def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     stager = SilentStager()
-    replica = Mock(digest=lambda: STATE, check_digest=lambda: STATE, is_mid_gradient=lambda: False)
+    replica = Mock(digest=lambda: STATE, is_mid_gradient=lambda: False)
+    replica.check_digest = replica.check_before_step = replica.digest
     replica.update_under_way = None
     replica.begin_save.return_value.done = lambda: stager.silences >= POLLS_TO_SAVE
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, lambda ref, memory: object(), None)

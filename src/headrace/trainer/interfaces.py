@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, NoReturn, Protocol, runtime_checkable
 
+import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
@@ -14,10 +15,14 @@ from headrace.core.transfer.chunks import Share
 
 
 class StateChanged(HeadraceError):
-    """From `repeat`: the copy is not the update's base. It means the same as a digest that is wrong."""
+    """From `apply` or `repeat`: the state is not the update's base. It means what a wrong digest does."""
 
     def __init__(self) -> None:
         super().__init__("The weights or the optimizer changed outside trainer.step: leave that to it.")
+
+
+class PrivateMean(np.ndarray[Any, Any]):
+    """A mean that is mapped copy-on-write for one update, so that no write to it reaches anybody else."""
 
 
 class GradientSink(Protocol):
@@ -66,14 +71,20 @@ class Replica(Protocol):
 
     spec: ModelSpec
     hears_means: bool  # it has a use for `mean_ready`
-    exposes_mean: bool  # `apply` may make its vector a `.grad`, to which the script's code could write
     state_bytes: int  # about the size of a snapshot, once the optimizer has stepped
+
+    @property
+    def exposes_mean(self) -> bool:
+        """Whether the next `apply` may make its vector a `.grad`, to which the script's code could write."""
 
     def digest(self) -> int:
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""
 
     def check_digest(self) -> int:
         """As `digest`, but it takes nothing on trust, since the script may have run."""
+
+    def check_before_step(self) -> int:
+        """The same, but faults of the memory under the optimizer's state may be left for `apply` to find."""
 
     def refuse_scripts_change(self) -> NoReturn:
         """The digest has changed outside an update. Raises the error that says what may have done it."""
@@ -102,7 +113,7 @@ class Replica(Protocol):
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
     ) -> None:
-        """Discard, then move one version on with this mean, which must be left unchanged."""
+        """Discard, then move one version on with this mean, which is left unchanged unless it is private."""
 
     def keep_copy(self) -> None:
         """Copy the state that `digest` describes, over any earlier copy. `apply` must come next."""

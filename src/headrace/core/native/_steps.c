@@ -29,7 +29,7 @@ typedef struct {
     Rule rule;
     float scale;
     const float *gradient, *from[MOST_TENSORS];
-    float *to[MOST_TENSORS];
+    float *to[MOST_TENSORS], *old; /* the last gets the weights as they were, unless it is NULL */
     Py_ssize_t tensors, count;
     uint64_t read[MOST_TENSORS], written[MOST_TENSORS];
 } Job;
@@ -101,6 +101,7 @@ INLINE void store(float *to, const float *run, int n, int is_cold) {
 INLINE void adam_in_one_go(const Job *job, Rule rule, Py_ssize_t at, __m256i written[][2]) {
     const float *from[] = {job->from[0] + at, job->from[1] + at, job->from[2] + at, job->gradient + at};
     float *to[] = {job->to[0] + at, job->to[1] + at, job->to[2] + at}, scale = job->scale;
+    float *old = job->old ? job->old + at : NULL;
     __m256 take = _mm256_set1_ps(rule.take < 0.5f ? rule.take : rule.take - 1);
     for (int line = 0; line < RUN; line += LINE_VALUES) {
         __m256 lines[MOST_TENSORS][2];
@@ -108,6 +109,8 @@ INLINE void adam_in_one_go(const Job *job, Rule rule, Py_ssize_t at, __m256i wri
         for (int half = 0, i = line; half < 2; half++, i += LANES) {
             __m256 w = _mm256_loadu_ps(from[0] + i), m = _mm256_loadu_ps(from[1] + i);
             __m256 v = _mm256_loadu_ps(from[2] + i), g = _mm256_loadu_ps(from[3] + i);
+            if (old && (uintptr_t)old % sizeof(__m256) == 0) _mm256_stream_ps(old + i, w);
+            else if (old) _mm256_storeu_ps(old + i, w);
             if (scale != 1) g *= scale;
             if (rule.penalty) g = _mm256_fmadd_ps(w, _mm256_set1_ps(rule.penalty), g);
             else if (!isnan(rule.shrink)) w *= rule.shrink;
@@ -152,6 +155,7 @@ INLINE void work(Job *job) {
             if (is_apart && is_last) job->read[t] = end_hash(read[t], (char *)runs[t], size, total);
             else if (is_apart) add_blocks(read[t], (char *)runs[t], size);
         }
+        if (job->old) store(job->old + at, runs[0], n, 1);
         float scale = job->scale;
         for (int i = 0; scale != 1 && i < n; i++) g[i] *= scale;
         decay(rule, runs[0], g, n);
@@ -171,7 +175,7 @@ INLINE void work(Job *job) {
 __attribute__((target("avx2,fma"))) static void work_with_avx2(Job *job) { work(job); }
 __attribute__((target("avx512f,fma"))) static void work_with_avx512(Job *job) { work(job); }
 
-static PyObject *check_and_work(Job *job, const Py_buffer *views) {
+static PyObject *check_and_work(Job *job, const Py_buffer *views, const Py_buffer *old, const Py_buffer *mark) {
     int sound = job->rule.lanes > 0 && LINE_VALUES % job->rule.lanes == 0 && views[0].len >= LEAST_BYTES;
     sound &= views[0].len % (sizeof(float) << job->rule.is_complex) == 0;
     for (int t = 0; t < job->tensors; t++) {
@@ -179,35 +183,43 @@ static PyObject *check_and_work(Job *job, const Py_buffer *views) {
         sound &= from->len == views[0].len && to->len == views[0].len && !to->readonly;
         job->from[t] = from->buf, job->to[t] = to->buf;
     }
+    sound &= !old->obj || (old->len == views[0].len && mark->obj && mark->len > 0);
+    job->old = old->obj ? old->buf : NULL;
     if (!sound) return PyErr_Format(PyExc_ValueError, "these arrays cannot be stepped together");
     job->gradient = views[0].buf, job->count = views[0].len / (Py_ssize_t)sizeof(float);
     PyThreadState *unlocked = job->count >= LEAST_UNLOCKED ? PyEval_SaveThread() : NULL;
     (__builtin_cpu_supports("avx512f") ? work_with_avx512 : work_with_avx2)(job);
+    if (job->old) *(char *)mark->buf = 1;
     if (unlocked) PyEval_RestoreThread(unlocked);
     uint64_t *r = job->read, *w = job->written;
     return Py_BuildValue("(KKK)(KKK)", r[0], r[1], r[2], w[0], w[1], w[2]);
 }
 
-/* step(rule, scale, (gradient, *sources, *targets)) returns three hashes of sources, which are 0 if stepped in
- * place, and three of targets. The weights come before their moments. Call it only if usable() is true. */
+/* step(rule, scale, (gradient, *sources, *targets)[, old, mark]) returns three hashes of sources, which are 0 if
+ * stepped in place, and three of targets. The weights come before their moments. They are also copied to `old`,
+ * and the first byte of `mark` is then set. Call it only if usable() is true. */
 static PyObject *step(PyObject *module, PyObject *arguments) {
     Job job = {0};
     Rule *r = &job.rule;
     unsigned long long roots, set_threads;
-    PyObject *arrays;
-    if (!PyArg_ParseTuple(arguments, "(ppiKKfffffffff)fO!", &r->is_adam, &r->is_complex, &r->lanes, &roots,
+    PyObject *arrays, *result = NULL;
+    Py_buffer views[1 + 2 * MOST_TENSORS], old = {0}, mark = {0};
+    if (!PyArg_ParseTuple(arguments, "(ppiKKfffffffff)fO!|w*w*", &r->is_adam, &r->is_complex, &r->lanes, &roots,
                           &set_threads, &r->penalty, &r->shrink, &r->rate, &r->keep, &r->take, &r->keep_square,
-                          &r->take_square, &r->correction, &r->epsilon, &job.scale, &PyTuple_Type, &arrays))
+                          &r->take_square, &r->correction, &r->epsilon, &job.scale, &PyTuple_Type, &arrays,
+                          &old, &mark))
         return NULL;
     r->roots = (Roots)(uintptr_t)roots, r->set_threads = (SetThreads)(uintptr_t)set_threads;
     Py_ssize_t count = PyTuple_GET_SIZE(arrays), held = 0;
-    if (r->is_adam ? count != 7 : count != 3 && count != 5)
-        return PyErr_Format(PyExc_ValueError, "this rule takes another number of arrays");
     job.tensors = count / 2;
-    Py_buffer views[1 + 2 * MOST_TENSORS];
-    while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), views + held, PyBUF_SIMPLE)) held++;
-    PyObject *result = held == count ? check_and_work(&job, views) : NULL;
+    if (r->is_adam ? count != 7 : count != 3 && count != 5) {
+        PyErr_Format(PyExc_ValueError, "this rule takes another number of arrays");
+    } else {
+        while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), views + held, PyBUF_SIMPLE)) held++;
+        if (held == count) result = check_and_work(&job, views, &old, &mark);
+    }
     while (held) PyBuffer_Release(views + --held);
+    PyBuffer_Release(&old), PyBuffer_Release(&mark);
     return result;
 }
 

@@ -14,6 +14,7 @@ This module has the layout, and hands a mean to the optimizer. `writer.py` fills
 
 import logging
 import math
+import mmap
 import random
 import warnings
 import weakref
@@ -24,6 +25,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.multiprocessing.reductions import StorageWeakRef
 
 from headrace.core.native import int8, sums
 from headrace.core.native.hashing import usable_threads
@@ -86,6 +88,7 @@ class Gradients:
 
         self._copy: NDArray[Any] | None = None  # room for a private copy of the mean
         self._lent: weakref.ref[NDArray[Any]] | None = None
+        self._loan: tuple[StorageWeakRef, NDArray[Any]] | None = None  # of a private mapping: see `lend`
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
         self._viewable = [
             p.dtype == self.torch_dtype and p.device == device and p.stride() == strides
@@ -171,6 +174,21 @@ class Gradients:
         then views of `mean` itself, unless it has to be widened or clipped. Otherwise they are a copy.
         """
         self._hand_out(mean, self._prepared(mean, clip_norm, read_only))
+
+    def lend(self, mean: NDArray[Any], clip_norm: float | None, is_private: bool) -> None:
+        """As `install`, for the script's hooks. A mean that is mapped copy-on-write needs no copy."""
+        flat = self._prepared(mean, clip_norm, read_only=is_private)
+        if flat.data_ptr() == mean.ctypes.data:
+            self._loan = StorageWeakRef(flat.untyped_storage()), mean  # type: ignore[no-untyped-call]
+        self._hand_out(mean, flat)
+
+    def end_loan(self) -> None:
+        """Once `.grad` is cleared. If a hook has kept one, its pages must not follow the stager's."""
+        loan, self._loan = self._loan, None
+        if loan and not loan[0].expired():  # type: ignore[no-untyped-call]
+            kept = loan[1].view(np.uint8)
+            kept[:: mmap.PAGESIZE] |= 0
+            kept[-1:] |= 0
 
     def stand_ins(self, mean: NDArray[Any], clip_norm: float | None) -> dict[Tensor, Tensor]:
         """For each parameter, a tensor in the same memory that has the gradient of a `read_only` install."""

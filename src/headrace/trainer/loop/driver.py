@@ -26,6 +26,7 @@ from headrace.core.messages import (
     Saved,
     SavedSoFar,
     Slot,
+    Update,
     Written,
 )
 from headrace.core.monitoring.measures import Means, Measures
@@ -33,7 +34,7 @@ from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
-from headrace.trainer.interfaces import Replica, Saving, StateChanged, Streamable
+from headrace.trainer.interfaces import PrivateMean, Replica, Saving, StateChanged, Streamable
 from headrace.trainer.loop.kept_mean import MeanKeeper
 
 log = logging.getLogger(__name__)
@@ -165,8 +166,7 @@ class ReplicaDriver(Generic[BatchT]):
         private: Callable[[int, int], Bytes] | None = None,
     ) -> None:
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
-        self._send, self._memory = send, memory
-        self._private = private if self._replica.exposes_mean else None
+        self._send, self._memory, self._private = send, memory, private
         self._step(
             ev.Attached(
                 self._replica.spec,
@@ -308,11 +308,16 @@ class ReplicaDriver(Generic[BatchT]):
                 return self._write_gradient()
             case ev.DiscardGradient() if not self.hands_off:
                 replica.discard()
+            case ev.CheckReplica(ev.GradientWritten() | Update() as event):
+                return ev.ReplicaChecked(event, replica.check_before_step())
             case ev.CheckReplica(event):
                 return ev.ReplicaChecked(event, replica.check_digest())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
-                replica.apply(mean, decision.loss, update.token, decision)
+                try:
+                    replica.apply(mean, decision.loss, update.token, decision)
+                except StateChanged:
+                    return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateApplied(update, replica.digest(), refused=False)
             case ev.KeepCopy():
                 replica.keep_copy()
@@ -417,7 +422,9 @@ class ReplicaDriver(Generic[BatchT]):
     def _mean(self, offset: int) -> NDArray[Any]:
         """It becomes `.grad`, to which any thread may write, while other trainers apply it too (I2)."""
         spec = self._replica.spec
-        return self._private(offset, spec.nbytes).view(spec.dtype) if self._private else self._vector(offset)
+        if not (self._private and self._replica.exposes_mean):
+            return self._vector(offset)
+        return self._private(offset, spec.nbytes).view(spec.dtype, PrivateMean)
 
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec

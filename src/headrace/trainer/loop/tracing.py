@@ -12,6 +12,7 @@ SPANS = {
     "write_gradient": "write the rest",
     "gradient_stands": "check .grad",
     "check_digest": "check the digest",
+    "check_before_step": "check the digest",
     "mean_ready": "step ahead",
     "apply": "optimizer",
     "keep_copy": "copy the state",

@@ -75,6 +75,8 @@ class Trainer:
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only a stock Adam, AdamW or SGD gains from it.
+        copy_on_host: Keep the copy of the state in the host's memory, though the GPU has room for it. That
+            leaves the room to batches, and costs a trip over the bus at every version.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -114,6 +116,9 @@ class Trainer:
         # 1 M (91 against 81), and takes three more copies of the model. Turn it on for a large model on a CPU
         # with cores and memory to spare. See journal/early-step.md and journal/stepping-ahead.md.
         step_ahead: bool = False,
+        # Leaves a GPU 12 bytes a parameter more for batches, with Adam. It is off because those bytes then
+        # cross the bus at every version. Turn it on if a batch fits only so. See journal/round-end.md.
+        copy_on_host: bool = False,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,
@@ -144,6 +149,7 @@ class Trainer:
             averaged_buffers,
             StepHooks(before_step, after_step),
         )
+        replica.reserve_copy(copy_on_host)
         self._unchecked_schedulers = parts_of(scheduler)
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement

@@ -35,10 +35,8 @@ from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.storages import anchor, can_move, is_anchored, note_allocated
 from headrace.trainer.optimizer.sweep import Pass, PassPiece, Swept
-from headrace.trainer.state.agreed_copy import TensorCopies
+from headrace.trainer.state.tensor_copies import TensorCopies
 from headrace.trainer.threads import copy_on_threads
-
-LEAST_TENSOR_BYTES = 64 << 10  # a smaller one is stepped in less time than its result takes to put in place
 
 
 @dataclass
@@ -71,7 +69,7 @@ class EarlySweep:
         """Call it at the end of an update, when the tensors have the fewest views."""
         for parameter in self._gradients.parameters:
             for each in (parameter, *self._optimizer.state.get(parameter, {}).values()):
-                if _is_large(each) and not is_anchored(each) and sweep.are_plain([each]):
+                if sweep.is_large(each) and not is_anchored(each) and sweep.are_plain([each]):
                     anchor(each)
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
@@ -109,7 +107,7 @@ class EarlySweep:
                     found.append(early)
         return found
 
-    def make_live(self, results: list[Pass], kept: TensorCopies | None) -> None:
+    def make_live(self, results: list[Pass], kept: TensorCopies) -> None:
         """A moment that `kept` takes as its copy is not read again, since a check has just read it."""
         copies, replaced = [], []
         all_spares, self._spares = self._spares, {}  # if this is interrupted, some of them are live
@@ -119,15 +117,14 @@ class EarlySweep:
             for place, old_hash in enumerate(each.hashes(of_result=False)[1:], 1):
                 moment, new = live[place], spares[place]
                 if not can_move(moment):
-                    if kept:
-                        kept.copy_now(moment)
                     replaced.append((moment.clone(), old_hash))
                     copies.append((moment, new))
-                elif kept and kept.room_of(moment) is not None:
+                elif kept.room_of(moment) is not None:
                     spares[place] = kept.move(moment, new)
                 else:
                     spares[place], moment.data = moment.data, new
                     replaced.append((spares[place], old_hash))
+        kept.copy_now(target for target, _ in copies)
         copy_on_threads([(_bytes_of(target), _bytes_of(source)) for target, source in copies])
         self._replaced, self._spares = replaced, all_spares
 
@@ -166,7 +163,7 @@ class EarlySweep:
         if not optimizing.only_reads_gradients(self._optimizer):
             return []
         planned = sweep.plan(self._optimizer, self._gradients.parameters)
-        return [each for each in planned if each.written[1:] and _is_large(each.written[0])]
+        return [each for each in planned if each.written[1:] and sweep.is_large(each.written[0])]
 
     def _spares_for(self, swept: Swept) -> list[Tensor]:
         spares, weights = self._spares.get(swept.number, []), swept.written[0]
@@ -194,26 +191,6 @@ class EarlySweep:
             replaced = self._replaced  # an update may put a new list there meanwhile
             self._has_undone |= any(hash_array_alone(as_array(old)) != was for old, was in replaced)
             replaced.clear()
-
-
-def step_into_copy(planned: list[Swept], mean: MeanReader, kept: TensorCopies) -> list[Pass]:
-    """Where it can, steps moments into the memory of their copies, and keeps the old as the copies."""
-    passes: list[Pass] = []
-    moves: list[tuple[Tensor, Tensor]] = []
-    for swept in planned:
-        weights, *moments = swept.written
-        rooms = [room for each in moments if can_move(each) and (room := kept.room_of(each)) is not None]
-        if moments and len(rooms) == len(moments) and _is_large(weights):
-            passes.append(Pass(swept, [weights, *rooms]))
-            moves += zip(moments, rooms, strict=True)
-    sweep.work_off_together(deque(piece for each in passes for piece in each.pieces()), mean)
-    for moment, room in moves:
-        kept.move(moment, room)
-    return passes
-
-
-def _is_large(value: Any) -> bool:
-    return isinstance(value, Tensor) and value.layout is torch.strided and value.nbytes >= LEAST_TENSOR_BYTES
 
 
 def _bytes_of(tensor: Tensor) -> NDArray[Any]:

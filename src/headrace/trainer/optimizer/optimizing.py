@@ -150,12 +150,16 @@ def only_reads_gradients(optimizer: Optimizer) -> bool:
 
     Ask before each step: a hook can be registered, and `step` replaced, at any time.
     """
+    return has_stock_step(optimizer) and not any(step_hook_tables(optimizer))
+
+
+def has_stock_step(optimizer: Optimizer) -> bool:
+    """Whether it `only_reads_gradients` between its hooks."""
     return (
         type(optimizer) in READ_ONLY_OPTIMIZERS
         # Nesterov's momentum is added into the gradient, and a fused step unscales it in place.
         and not any(group.get("nesterov") or group.get("differentiable") for group in optimizer.param_groups)
         and getattr(optimizer, "grad_scale", None) is None
-        and not any(step_hook_tables(optimizer))
         and _is_stock(optimizer.step)
     )
 

@@ -1,7 +1,6 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
-from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 import torch
@@ -10,6 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from headrace.trainer.gradients.gradients import Gradients, MeanReader
+from headrace.trainer.interfaces import PrivateMean
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
@@ -17,8 +17,23 @@ from headrace.trainer.optimizer.schedulers import Scheduling
 from headrace.trainer.optimizer.shared_settings import SharedSettings
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
-# It is called before anything is written. It may step some of the planned parameters, and returns those.
-StepFirst = Callable[[list[sweep.Swept], MeanReader | None], list[sweep.Pass]]
+
+class StepGuard:
+    """What a replica does around the optimizer's step. In a trial it is nothing."""
+
+    def around_hooks(self) -> AbstractContextManager[None]:
+        """For those that come before the step, and may write to anything."""
+        return nullcontext()
+
+    def step_first(self, planned: list[sweep.Swept], mean: MeanReader | None) -> list[sweep.Pass]:
+        """Before anything else is written. It may step some of the planned parameters, and returns those."""
+        return []
+
+    def after_step(self, hashed: list[tuple[Tensor, int]], hooks_follow: bool) -> None:
+        """With the tensors that the kernel has written, and their hashes."""
+
+
+UNGUARDED = StepGuard()
 
 
 class Stepping:
@@ -53,54 +68,101 @@ class Stepping:
         rates = [value for group in groups for value in group.values() if isinstance(value, Tensor)]
         return [*self.tensors(), *groups, *rates]
 
+    def sweeps_between(self, hooks: StepHooks) -> bool:
+        """Whether the next step has hooks, and the kernel is likely to make it between them."""
+        optimizer, trained = self.optimizer, self.gradients.parameters
+        has_hooks = hooks or any(optimizing.step_hook_tables(optimizer))
+        return bool(has_hooks and self.may_sweep and sweep.takes_most(optimizer, trained))
+
     def step_optimizer(
-        self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS, step_first: StepFirst = lambda *_: []
-    ) -> list[tuple[Tensor, int]]:
-        """Returns the tensors that it has hashed on the way, if any, with their hashes."""
+        self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS, guard: StepGuard = UNGUARDED
+    ) -> None:
         optimizer, gradients = self.optimizer, self.gradients
+        may_split = torch.get_num_threads() > 1 and optimizing.is_thread_proof(optimizer)
         try:
-            read_only = not hooks and optimizing.only_reads_gradients(optimizer)
-            may_split = torch.get_num_threads() > 1 and optimizing.is_thread_proof(optimizer)
-            planned = self._plan(vector) if read_only and self.may_sweep else []
-            mean = gradients.piece_reader(vector, self._clip_norm) if planned else None
-            stepped = step_first(planned, mean)
             with optimizing.as_written(), nullcontext() if may_split else optimizing.on_one_thread():
-                if mean:
-                    return self._sweep(vector, mean, planned, stepped)
-                if read_only and self.hides_mean:
-                    optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
+                if not hooks and self.hides_mean and optimizing.only_reads_gradients(optimizer):
+                    self._step_unseen(vector, guard)
+                elif self.sweeps_between(hooks):
+                    # A declared hook is there to write, which is slower in a mapping than in a copy.
+                    gradients.lend(
+                        vector, self._clip_norm, isinstance(vector, PrivateMean) and not hooks.before
+                    )
+                    self._sweep_between(hooks, guard)
                 else:  # any thread could write to a parameter's own `.grad`
-                    gradients.install(vector, self._clip_norm, read_only)
-                    has_hooks = hooks or optimizing.has_step_hooks(optimizer)
-                    may_draw = has_hooks or not optimizing.is_pytorchs_own(optimizer)
-                    with (
-                        drawing_from(self.generator) if may_draw else nullcontext(),
-                        self._shared.settling_doubts(),
-                    ):
-                        hooks.step(optimizer)
-            return []
+                    guard.step_first([], None)
+                    self._step_as_written(vector, hooks)
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
+            gradients.end_loan()
 
-    def _plan(self, vector: NDArray[Any]) -> list[sweep.Swept]:
-        flags = self.gradients.flags_in(vector).tolist()
-        return [each for each in sweep.plan(self.optimizer, self.gradients.parameters) if flags[each.number]]
+    def _step_as_written(self, vector: NDArray[Any], hooks: StepHooks) -> None:
+        optimizer = self.optimizer
+        read_only = not hooks and optimizing.only_reads_gradients(optimizer)
+        self.gradients.install(vector, self._clip_norm, read_only)
+        may_draw = hooks or optimizing.has_step_hooks(optimizer) or not optimizing.is_pytorchs_own(optimizer)
+        with drawing_from(self.generator) if may_draw else nullcontext(), self._shared.settling_doubts():
+            hooks.step(optimizer)
+
+    def _step_unseen(self, vector: NDArray[Any], guard: StepGuard) -> None:
+        """No `.grad` is set. The optimizer itself steps the parameters that the kernel cannot."""
+        optimizer, gradients = self.optimizer, self.gradients
+        used = gradients.flags_in(vector).nonzero()[0].tolist()
+        rest, possible = {*used}, sweep.plan(optimizer, gradients.parameters) if self.may_sweep else []
+        if not (planned := [each for each in possible if each.number in rest]):
+            guard.step_first([], None)
+            optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
+            return
+        mean = gradients.piece_reader(vector, self._clip_norm)
+        hashed = self._sweep(planned, mean, guard)
+        if rest := rest.difference(each.number for each in planned):
+            stand_ins = {gradients.parameters[number]: gradients.stand_in(number, mean) for number in rest}
+            optimizing.step_stand_ins(optimizer, stand_ins)
+        vars(optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
+        guard.after_step(hashed, hooks_follow=False)
+
+    def _sweep_between(self, hooks: StepHooks, guard: StepGuard) -> None:
+        """The step is planned from all that the first hooks have left, so they may write as they like."""
+        optimizer, trained = self.optimizer, self.gradients.parameters
+        with self._shared.settling_doubts():
+            with (
+                guard.around_hooks() if hooks.any_before(optimizer) else nullcontext(),
+                drawing_from(self.generator),
+            ):
+                args, kwargs = call = hooks.run_before(optimizer)
+            plain = {
+                n: p.grad
+                for n, p in enumerate(trained)
+                if p.grad is not None and sweep.are_plain([p, p.grad])
+            }
+            is_usual = len(args) == 1 and not kwargs and optimizing.has_stock_step(optimizer)
+            possible = sweep.plan(optimizer, trained, plain.values()) if is_usual else []
+            planned = [each for each in possible if each.number in plain]
+            hashed = self._sweep(planned, sweep.reader_of(plain), guard)
+            for each in planned:
+                each.written[0].grad = None
+            with (
+                nullcontext() if is_usual else drawing_from(self.generator),
+                optimizing.hooks_suspended(optimizer),
+            ):
+                optimizer.step(*args[1:], **kwargs)
+            for each in planned:
+                each.written[0].grad = plain[each.number]
+            guard.after_step(hashed, hooks.any_after(optimizer))
+            with drawing_from(self.generator):
+                hooks.run_after(optimizer, call)
 
     def _sweep(
-        self, vector: NDArray[Any], mean: MeanReader, planned: list[sweep.Swept], stepped: list[sweep.Pass]
+        self, planned: list[sweep.Swept], mean: MeanReader, guard: StepGuard
     ) -> list[tuple[Tensor, int]]:
-        """The optimizer itself steps the parameters that are not planned."""
-        gradients, done = self.gradients, {each.swept.number for each in stepped}
-        passes = stepped + sweep.step_in_place((each for each in planned if each.number not in done), mean)
+        """Returns the tensors that it has written, with their hashes."""
+        passes = guard.step_first(planned, mean)
+        done = {each.swept.number for each in passes}
+        passes += sweep.step_in_place((each for each in planned if each.number not in done), mean)
         # So that a graph from before the step raises. PyTorch's fused steps do not count their writes.
         torch.autograd.graph.increment_version([t for s in planned if not s.is_fused for t in s.written])
         if counts := [each.steps for each in planned if each.steps is not None]:
             torch._foreach_add_(counts, 1)
-        used = gradients.flags_in(vector).nonzero()[0].tolist()
-        if rest := {*used}.difference(each.number for each in planned):
-            stand_ins = {gradients.parameters[number]: gradients.stand_in(number, mean) for number in rest}
-            optimizing.step_stand_ins(self.optimizer, stand_ins)
-        vars(self.optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
         return [
             hashed
             for each in passes

@@ -24,7 +24,7 @@ def note_allocated(values: Iterable[Any]) -> None:
 
 def can_move(tensor: Tensor) -> bool:
     """PyTorch does not count the lender of borrowed memory among its holders."""
-    return tensor.untyped_storage() in _allocated and _is_sole_holder(tensor)
+    return (storage := tensor.untyped_storage()) in _allocated and _has_one_holder(storage)
 
 
 def anchor(tensor: Tensor) -> None:
@@ -33,7 +33,7 @@ def anchor(tensor: Tensor) -> None:
     `share_memory`, which a `multiprocessing` queue calls too, frees a storage's memory under such a view.
     So the tensor gets a storage that only borrows the memory from the old one, which nobody else can reach.
     """
-    if not _is_sole_holder(tensor):
+    if not _has_one_holder(tensor.untyped_storage()):
         return
     was_allocated, lender = tensor.untyped_storage() in _allocated, tensor.data.numpy()
     with torch.inference_mode(False):
@@ -47,14 +47,14 @@ def is_anchored(tensor: Tensor) -> bool:
     return tensor.untyped_storage() in _lenders
 
 
-def _is_sole_holder(tensor: Tensor) -> bool:
-    return _CAN_COUNT and _holders(tensor) == _SOLE_HOLDER and not tensor.is_shared()  # type: ignore[no-untyped-call]
+def _has_one_holder(storage: UntypedStorage) -> bool:
+    return _CAN_COUNT and _holders(storage) == _SOLE_HOLDER and not storage.is_shared()  # type: ignore[no-untyped-call]
 
 
-def _holders(tensor: Tensor) -> int:
-    """How many references there are to the tensor's memory. PyTorch has no public call for this."""
-    return torch._C._storage_Use_Count(tensor.untyped_storage()._cdata)
+def _holders(storage: UntypedStorage) -> int:
+    """How many references there are to that memory. PyTorch has no public call for this."""
+    return torch._C._storage_Use_Count(storage._cdata)
 
 
 _CAN_COUNT = hasattr(torch._C, "_storage_Use_Count")  # before PyTorch 2.8, only builds with CUDA can
-_SOLE_HOLDER = _holders(torch.empty(1, device="cpu")) if _CAN_COUNT else None
+_SOLE_HOLDER = _holders((_ := torch.empty(1, device="cpu")).untyped_storage()) if _CAN_COUNT else None

@@ -6,15 +6,17 @@ both the bits and the digest are those of the optimizer's own step. See journal/
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import pairwise
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 from torch.optim import Optimizer
 
+from headrace.core.columns import Bytes
 from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.optimizer import optimizing, rules
@@ -24,6 +26,7 @@ LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
 LEAST_VALUES = 64  # in a piece: XXH3 has other algorithms for fewer
 PIECE_VALUES = hashing.CHUNK_BYTES // 4
 VALUES_PER_THREAD = 1 << 19
+LARGE_BYTES = 64 << 10  # a smaller tensor is stepped in place in less time than it takes to move or seal
 DTYPES = (torch.float32, torch.complex64)
 
 
@@ -37,8 +40,18 @@ class Swept(NamedTuple):
     is_fused: bool
 
 
-def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
-    """Those parameters of an optimizer that `only_reads_gradients` which the kernel can step next."""
+class PieceCopies(NamedTuple):
+    """Where a step in place leaves the weights that it overwrites."""
+
+    room: Tensor
+    marks: Bytes  # one for each piece. The kernel sets it, so that no Ctrl-C can come between the two.
+
+
+def plan(optimizer: Optimizer, trained: list[Tensor], gradients: Iterable[Tensor] = ()) -> list[Swept]:
+    """Those parameters of an optimizer that `has_stock_step` which the kernel can step next.
+
+    `gradients` are any that the script has had in its hands, and may have made views of other tensors.
+    """
     if not _is_worth_it(optimizer, trained) or optimizing.flushes_denormals():
         return []
     numbers, swept = {id(each): number for number, each in enumerate(trained)}, []
@@ -55,16 +68,17 @@ def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
                     swept.append(Swept(numbers[id(parameter)], rule, written, steps, is_fused))
     own = [t for each in swept for t in (*each.written[1:], each.steps) if t is not None]
     is_each_once = len({each.number for each in swept}) == len(swept)
-    return swept if swept and is_each_once and _lie_apart([*trained, *own]) else []
+    return swept if swept and is_each_once and _lie_apart([*trained, *own, *gradients]) else []
 
 
-def takes_most_moments(optimizer: Optimizer, trained: list[Tensor]) -> bool:
-    """Whether most of the weights have moments, and are likely to be planned once those exist."""
-    if not (_is_worth_it(optimizer, trained) and optimizing.only_reads_gradients(optimizer)):
+def takes_most(optimizer: Optimizer, trained: list[Tensor], with_moments: bool = False) -> bool:
+    """Whether most of the weights are likely to be planned, once their moments exist."""
+    if not (_is_worth_it(optimizer, trained) and optimizing.has_stock_step(optimizer)):
         return False
     taken = [
         each
-        for group in filter(rules.moments_of, optimizer.param_groups)
+        for group in optimizer.param_groups
+        if rules.moments_of(group) or not with_moments
         for each in group["params"]
         if each.requires_grad and are_plain([each])
         if rules.rule_for(type(optimizer), group, each.is_complex(), count=1)
@@ -75,11 +89,15 @@ def takes_most_moments(optimizer: Optimizer, trained: list[Tensor]) -> bool:
 class Pass:
     """One parameter's step, as far as it has got. It holds views of the tensors until `release`."""
 
-    def __init__(self, swept: Swept, into: list[Tensor] | None = None) -> None:
+    def __init__(
+        self, swept: Swept, into: list[Tensor] | None = None, old: PieceCopies | None = None
+    ) -> None:
         """Without `into` it is made in place."""
         self.swept = swept
         sources = [*map(_values_of, swept.written)]
-        self._arrays = sources + ([*map(_values_of, into)] if into else sources)
+        pairs = zip(into or swept.written, swept.written, sources, strict=True)
+        self._arrays = sources + [values if to is of else _values_of(to) for to, of, values in pairs]
+        self._old = (_values_of(old.room), old.marks) if old else None
         self._values = len(sources[0])
         self._hashes: dict[int, Any] = {}  # by the start of each piece that has been stepped
 
@@ -89,7 +107,8 @@ class Pass:
 
     def step(self, mean: MeanReader, start: int, stop: int) -> None:
         arrays = mean.read(self.swept.number, start, stop), *[each[start:stop] for each in self._arrays]
-        self._hashes[start] = rules.kernel.step(self.swept.rule, mean.scale, arrays)
+        old = (self._old[0][start:stop], self._old[1][start // PIECE_VALUES :]) if self._old else ()
+        self._hashes[start] = rules.kernel.step(self.swept.rule, mean.scale, arrays, *old)
         if self.is_done:
             self.release()
 
@@ -98,10 +117,12 @@ class Pass:
         return len(self._hashes) * PIECE_VALUES >= self._values
 
     def release(self) -> None:
-        self._arrays = []
+        self._arrays, self._old = [], None
 
     def hashes(self, of_result: bool) -> list[int]:
         """Of each tensor that was written, or else of each as it was read."""
+        if len(self._hashes) == 1:
+            return [*self._hashes[0][of_result][: len(self.swept.written)]]
         pieces = [hashes[of_result] for _, hashes in sorted(self._hashes.items())]
         return [hashing.combine([*chunks]) for chunks in zip(*pieces, strict=True)][: len(self.swept.written)]
 
@@ -133,6 +154,16 @@ def step_in_place(swept: Iterable[Swept], mean: MeanReader) -> list[Pass]:
     return passes
 
 
+def reader_of(gradients: Mapping[int, Tensor]) -> MeanReader:
+    """They are by their parameters' numbers, and as plain as those."""
+    values = {number: _values_of(each) for number, each in gradients.items()}
+    return MeanReader(lambda number, start, stop: values[number][start:stop], 1.0)
+
+
+def is_large(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.layout is torch.strided and value.nbytes >= LARGE_BYTES
+
+
 def _is_worth_it(optimizer: Optimizer, trained: list[Tensor]) -> bool:
     return (
         rules.NATIVE
@@ -143,7 +174,8 @@ def _is_worth_it(optimizer: Optimizer, trained: list[Tensor]) -> bool:
 
 
 def _values_of(tensor: Tensor) -> NDArray[Any]:
-    return tensor.numpy(force=True).reshape(-1).view("f4")
+    """It is contiguous."""
+    return np.frombuffer(tensor.detach().numpy() if tensor.requires_grad else tensor.numpy(), np.float32)
 
 
 def _is_count(steps: Any) -> bool:

@@ -51,6 +51,8 @@ class Tried(Protocol):
 
     def load(self, data: Bytes | bytes) -> None: ...
 
+    def note_trial_step(self) -> None: ...
+
 
 class Trial:
     def __init__(self, replica: Tried, stepping: Stepping) -> None:
@@ -141,6 +143,7 @@ class Trial:
                 self._replica.state_bytes = len(saved := self._replica.save())
                 self._replica.load(saved)
                 del saved
+                self._replica.note_trial_step()
             self._stepping.step_optimizer(self._known_mean(step))
             # A schedule may be shorter than the trial.
             with suppress(ValueError, LookupError, ArithmeticError):

@@ -1,4 +1,9 @@
-"""The hashes that a native step takes of the weights and moments, so that its digest need not read them."""
+"""The hashes that a native step takes of the weights and moments, so that a digest need not read them.
+
+The weights' serve only the digest just after the step, since the next gradient comes from the weights. A
+large moment's serves until the next step, as long as its seal is unbroken (optimizer/seals.py). That step
+hashes the moment as it reads it, so even a fault of the memory is found before anything is built on it.
+"""
 
 from typing import Any, NamedTuple
 
@@ -7,8 +12,10 @@ from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
 from headrace.trainer.optimizer.schedulers import parts_of
+from headrace.trainer.optimizer.seals import Seal, seal
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.storages import note_allocated
+from headrace.trainer.optimizer.sweep import is_large
 
 LEAST_BYTES = 1 << 12  # counts and other small tensors are always read
 
@@ -35,27 +42,41 @@ class MomentHashes:
         self._weights = stepping.gradients.parameters
         self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
+        self._sealed: list[tuple[Seal, int]] = []  # each with its hash
         kinds = map(type, parts_of(stepping.scheduler))
         self._is_scheduler_stock = all(kind.__module__.startswith(("torch.", "headrace.")) for kind in kinds)
 
-    def note_step(self, hashed: list[tuple[Tensor, int]]) -> None:
-        """The next digest need not read these, unless the user's code may have written to them by then."""
-        has_hooks = any(hooks for name, hooks in vars(self._optimizer).items() if "state_dict" in name)
-        if hashed and self._is_scheduler_stock and not has_hooks:
-            self._stepped = [(tensor, Hashed.of(tensor, value)) for tensor, value in hashed]
+    def note_step(self, hashed: list[tuple[Tensor, int]], seals: bool, script_runs: bool) -> None:
+        """Before the script's code runs again. `script_runs` if some is known to, before the next digest."""
+        script_runs |= any(hooks for name, hooks in vars(self._optimizer).items() if "state_dict" in name)
+        for tensor, value in hashed:
+            if seals and id(tensor) not in self._of_model and is_large(tensor) and (sealed := seal(tensor)):
+                self._sealed.append((sealed, value))
+            elif self._is_scheduler_stock and not script_runs:
+                self._stepped.append((tensor, Hashed.of(tensor, value)))
 
     def digest(self, state: Any) -> int:
-        """Reads all of it, but for what was just hashed in a step."""
+        """Reads all of it, but for what is sealed, or was just hashed in a step."""
         stepped, self._stepped = self._stepped, []
         known = {id(tensor): hashed.hash for tensor, hashed in stepped if hashed.seems_to_hold(tensor)}
+        self._sealed = [(sealed, value) for sealed, value in self._sealed if sealed.is_unbroken]
+        known |= {id(sealed.tensor): value for sealed, value in self._sealed}
         moments = self._moments()
         note_allocated(each for each in moments if id(each) not in known)
         self._read_the_rest(known, moments)
         return digest(state, known)
 
+    def unread(self) -> list[tuple[Tensor, int]]:
+        """The moments that are trusted for their seals, with the hashes that they must still have."""
+        return [(sealed.tensor, value) for sealed, value in self._sealed if sealed.is_unbroken]
+
+    def note_script(self) -> None:
+        """It may have run, and written where PyTorch does not count that."""
+        self._stepped = []
+
     def forget(self) -> None:
-        """Whenever they may be written to without PyTorch counting it, as by a fused step or the script."""
-        self._stepped, self.checked = [], {}
+        """Before they are written to, or when nothing is to be trusted."""
+        self._stepped, self._sealed, self.checked = [], [], {}
 
     def _read_the_rest(self, known: dict[int, int], moments: list[Tensor]) -> None:
         dense = [each for each in self._weights if each.layout is torch.strided]

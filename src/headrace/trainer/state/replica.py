@@ -32,23 +32,25 @@ from headrace.core.transfer.chunks import WHOLE, Share
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
-from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.gradients.stray_scalers import StrayScalers
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing, sweep
-from headrace.trainer.optimizer.early import EarlySweep, step_into_copy
+from headrace.trainer.optimizer.early import EarlySweep
 from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
-from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.optimizer.stepping import UNGUARDED, Stepping
 from headrace.trainer.state import unsaved_buffers
-from headrace.trainer.state.agreed_copy import AgreedCopy
+from headrace.trainer.state.copying_step import CopyingStep
+from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
+from headrace.trainer.state.tensor_copies import Form
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
+from headrace.trainer.team.tensors import local
 
 log = logging.getLogger(__name__)
 
@@ -95,18 +97,19 @@ class TorchReplica:
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
         )
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
-        self.exposes_mean = not (self.device.pins or self._stepping.hides_mean)
         self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
-        self._copy: AgreedCopy | None = None
+        self._copy = self.state.new_copy()
+        self._stepped_forms: list[Form] = []  # of the copy's tensors, once the optimizer has stepped
+        self._is_repeating = False
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
         self.early: EarlySweep | None = None
-        may_sweep = self._moments is not None and self._stepping.may_sweep and not hooks
-        self._sweeps_moments = may_sweep and sweep.takes_most_moments(optimizer, trained)
+        self._may_sweep = self._moments is not None and self._stepping.may_sweep
+        is_unseen = self._may_sweep and not hooks and optimizing.only_reads_gradients(optimizer)
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
-        if step_ahead and self._sweeps_moments and clip_norm is None:
+        if step_ahead and is_unseen and clip_norm is None and sweep.takes_most(optimizer, trained, True):
             self.early = EarlySweep(optimizer, gradients)
         elif step_ahead:
             log.warning(NOT_AHEAD)
@@ -124,16 +127,23 @@ class TorchReplica:
         self._gradients.release_copy()
         _return_freed_memory()
 
+    @uncollected()
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
         return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """As `digest`, but it reads every byte, since the script may have run."""
-        if self.early and self.early.has_undone_a_change():
-            return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         if self._moments:
             self._moments.forget()
+        return self.check_before_step()
+
+    def check_before_step(self) -> int:
+        """It sees all that the script has done, but reads no sealed moment: see moment_hashes.py."""
+        if self._moments:
+            self._moments.note_script()
+        if self.early and self.early.has_undone_a_change():
+            return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         return self.digest()
 
     def goes_by(self, digest: int) -> bool:
@@ -205,6 +215,7 @@ class TorchReplica:
         """
         return self._stream.poll()
 
+    @uncollected()
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         self.state.form.check_trained()
         self.state.form.check_strides()
@@ -217,6 +228,7 @@ class TorchReplica:
     def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:
         return is_finite and self.state.buffers.write(vector[self._gradients.elements :], samples)
 
+    @uncollected()
     def gradient_stands(self) -> bool:
         return self._stream.stands()
 
@@ -245,6 +257,13 @@ class TorchReplica:
         if self.early:
             self.early.mean_ready(token, vector, ranges)
 
+    @property
+    def exposes_mean(self) -> bool:
+        if self._stepping.hides_mean:
+            return self._stepping.sweeps_between(self._hooks)
+        return not self.device.pins
+
+    @uncollected()
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
     ) -> None:
@@ -254,15 +273,15 @@ class TorchReplica:
             self._apply(vector, loss, token, decision)
         finally:
             self.update_under_way = None
-            if self._copy:  # if it raised before its step, the script may write to the moments next
-                self._copy.tensors.complete()
+            self._copy.tensors.complete()  # if it raised before its step, the script may write to them next
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
-        state = self.state
+        state, guard = self.state, UNGUARDED
         state.form.check_strides()
-        step_first = partial(self._step_first, token, self._moments.checked if self._moments else {})
         if self._moments:
-            self._moments.forget()
+            # One that repeats its steps may be the only replica, whose copy must outlast a check of it all.
+            seals, script_runs = not (self.early or self._is_repeating), bool(state.extras.settled)
+            guard = CopyingStep(self._copy.tensors, self._moments, self.early, token, seals, script_runs)
         self._stepping.adopt()
         state.buffers.advance(vector, decision.maxima if decision else ())
         self.discard()
@@ -270,9 +289,7 @@ class TorchReplica:
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         self._stepping.generator.manual_seed(seed)
         with applying(decision):
-            hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
-            if hashed and self._moments and not state.extras.settled:
-                self._moments.note_step(hashed)
+            self._stepping.step_optimizer(vector, self._hooks, guard)
             self._clear_gradients()
             self._stepping.step_scheduler(loss)
         if self.early:
@@ -284,28 +301,24 @@ class TorchReplica:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
 
-    def _step_first(
-        self, token: int, checked: dict[int, int], planned: list[sweep.Swept], mean: MeanReader | None
-    ) -> list[sweep.Pass]:
-        kept, passes = self._copy.tensors if self._copy else None, []
-        if self.early and (passes := self.early.results(token, planned, checked)):
-            self.early.make_live(passes, kept)
-        if kept and mean:
-            done = {each.swept.number for each in passes}
-            passes += step_into_copy([each for each in planned if each.number not in done], mean, kept)
-        if kept:
-            kept.complete()
-        return passes
+    def note_trial_step(self) -> None:
+        """Only in the trial has the optimizer all of its state before the first batch."""
+        self._stepped_forms = self._copy.forms()
 
+    def reserve_copy(self, on_host: bool) -> None:
+        """Decides where an accelerator's state is copied to, and takes that memory now."""
+        moments = _bytes_away(self._stepped_forms) - _bytes_away(self._copy.forms())
+        gradients = sum(local(each).nbytes for each in self._gradients.parameters)
+        self._copy.tensors.reserve(self._stepped_forms, gradients + moments, on_host)
+
+    @uncollected()
     def keep_copy(self) -> None:
-        self._copy = self._copy or self.state.new_copy()
-        self._copy.renew(self._has_submitted, owes_moments=self._sweeps_moments)
+        self._copy.renew(is_owed=self._may_sweep)
 
     def drop_copy(self) -> None:
-        self._copy = None
+        self._copy.drop()
 
     def put_back(self) -> None:
-        assert self._copy is not None
         self.state.form.check_trained()
         self._before_change()
         self._copy.put_back()
@@ -313,6 +326,7 @@ class TorchReplica:
         self.state.settle()
         self.state.form.note_strides()
 
+    @uncollected()
     def repeat(self, vector: NDArray[Any], loss: float, decision: Decision | None = None) -> None:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
@@ -321,7 +335,11 @@ class TorchReplica:
             if decision and decision.base_state and self.digest() != decision.base_state:
                 raise StateChanged
             with optimizing.hooks_suspended(self._optimizer), self._settings.repeating():
-                self.apply(vector, loss, 0, decision)
+                try:
+                    self._is_repeating = True
+                    self.apply(vector, loss, 0, decision)
+                finally:
+                    self._is_repeating = False
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
 
     def why_not_reproducible(self) -> str:
@@ -408,6 +426,10 @@ class TorchReplica:
         self._stepping.clear_gradients()
         self._stray_scalers.scaled.clear()
         self._cleared_at = _autograd_position()
+
+
+def _bytes_away(forms: list[Form]) -> int:
+    return sum(form.nbytes for form in forms if form.device.type != "cpu")
 
 
 def _return_freed_memory() -> None:

@@ -7,6 +7,7 @@ time. One of those that writes therefore shows as a difference, and is refused.
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any
 
 from torch.optim import Optimizer
@@ -14,6 +15,7 @@ from torch.optim import Optimizer
 from headrace.trainer.optimizer.optimizing import step_hook_tables
 
 StepHook = Callable[[Any], object]  # it is given the optimizer
+StepCall = tuple[tuple[Any, ...], dict[str, Any]]  # the optimizer comes first
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,32 @@ class StepHooks:
         if self.before is not None:
             self.before(optimizer)
         optimizer.step()
+        if self.after is not None:
+            self.after(optimizer)
+
+    # The same in three parts, for a stock optimizer whose step is made by somebody else.
+
+    def any_before(self, optimizer: Optimizer) -> bool:
+        return self.before is not None or any(step_hook_tables(optimizer)[::2])
+
+    def any_after(self, optimizer: Optimizer) -> bool:
+        return self.after is not None or any(step_hook_tables(optimizer)[1::2])
+
+    def run_before(self, optimizer: Optimizer) -> StepCall:
+        """In PyTorch's order. Returns the arguments of `step`, which a registered hook may replace."""
+        if self.before is not None:
+            self.before(optimizer)
+        call: StepCall = (optimizer,), {}
+        for hook in chain(*(table.values() for table in step_hook_tables(optimizer)[::2])):
+            if (result := hook(optimizer, *call)) is not None:
+                if not (isinstance(result, tuple) and len(result) == 2):
+                    raise RuntimeError(f"A step pre-hook returned {result}: return None, or (args, kwargs).")
+                call = result
+        return call
+
+    def run_after(self, optimizer: Optimizer, call: StepCall) -> None:
+        for hook in chain(*(table.values() for table in reversed(step_hook_tables(optimizer)[1::2]))):
+            hook(optimizer, *call)
         if self.after is not None:
             self.after(optimizer)
 

@@ -1,0 +1,205 @@
+"""Copies of dense tensors, in memory that is used again at every version.
+
+A copy may be *owed*: it is left for a step that reads the tensor anyway (copying_step.py). Even if Ctrl-C
+cuts that step short, `complete` then makes every copy whole.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from headrace.core.columns import Bytes
+from headrace.core.native.hashing import CHUNK_BYTES
+from headrace.trainer.optimizer.seals import Seal, seal
+from headrace.trainer.optimizer.storages import note_allocated
+from headrace.trainer.optimizer.sweep import PieceCopies, is_large
+from headrace.trainer.team.tensors import local
+from headrace.trainer.threads import copy_on_threads
+
+log = logging.getLogger(__name__)
+
+SHARE_OF_FREE = 0.5  # of what a GPU would have left for a batch's activations
+LARGE_BYTES = 1 << 18  # for less, threads cost more than they save
+NO_ROOM = (
+    "The copy of the state (%.1f GB) would take over half of what %s has left for batches, so it is kept on "
+    "the host. It then crosses the bus at every version: for speed, divide the model among a team."
+)
+
+
+class Form(NamedTuple):
+    shape: torch.Size
+    strides: tuple[int, ...]
+    dtype: torch.dtype
+    device: torch.device
+
+    @classmethod
+    def of(cls, tensor: Tensor) -> "Form":
+        return cls(tensor.shape, tensor.stride(), tensor.dtype, tensor.device)
+
+    @property
+    def nbytes(self) -> int:
+        return self.shape.numel() * self.dtype.itemsize
+
+
+class TensorCopies:
+    def __init__(self) -> None:
+        self._forms: list[Form] = []
+        self._copies: list[Tensor] = []
+        self._reserved: dict[Form, list[Tensor]] = defaultdict(list)  # for an accelerator's tensors
+        self._crowded: set[torch.device] = set()  # accelerators whose tensors are copied to the host
+        self._is_moving = False  # if that was interrupted, a copy may share its tensor's memory
+        self._owed: dict[int, tuple[int, Tensor]] = {}  # by `id`: the place of its copy, and the tensor
+        self._in_pieces: dict[int, Bytes] = {}  # likewise: which pieces a step has copied
+        self._seals: list[Seal] = []  # of owed tensors, while the script's hooks run
+
+    def reserve(self, forms: list[Form], still_to_come: int, on_host: bool) -> None:
+        """Before any batch, so that each meets the same free memory, whether it is the first or a later one.
+
+        `still_to_come` is the bytes of gradients and moments for which the accelerator must also have room.
+        """
+        for device in {form.device for form in forms if form.device.type != "cpu"}:
+            own = [form for form in forms if form.device == device]
+            nbytes = sum(form.nbytes for form in own)
+            if on_host or nbytes > SHARE_OF_FREE * (free_bytes(device) - still_to_come):
+                self._crowded.add(device)
+                if not on_host:
+                    log.warning(NO_ROOM, nbytes / 1e9, device)
+            for form in own:
+                like = torch.empty_strided(form.shape, form.strides, dtype=form.dtype, device="meta")
+                self._reserved[form].append(self._allocate(like, device))
+
+    def keep(self, tensors: list[Tensor], later: Iterable[Tensor] = ()) -> None:
+        """Those in `later` are owed. Until their copies are taken, they may be written to only `shielded`."""
+        self._owed, self._in_pieces, self._seals, put_off = {}, {}, [], {*map(id, later)}
+        tensors = [*map(local, tensors)]
+        forms = [*map(Form.of, tensors)]
+        if forms != self._forms or self._is_moving:
+            self.drop()  # first, so that the old and the new are never held together
+            self._copies = [
+                rooms.pop() if (rooms := self._reserved.get(form)) else self._allocate(each.data, form.device)
+                for each, form in zip(tensors, forms, strict=True)
+            ]
+            self._forms, self._is_moving = forms, False
+            note_allocated(each for each in self._copies if type(each) is Tensor)
+        self._owed = {id(each): (place, each) for place, each in enumerate(tensors) if id(each) in put_off}
+        now = sorted({*range(len(tensors))} - {place for place, _ in self._owed.values()})
+        _copy([self._copies[place] for place in now], [tensors[place] for place in now])
+
+    def drop(self) -> None:
+        """The memory is given back, but for what is reserved for an accelerator."""
+        held, self._forms, self._copies, self._owed = zip(self._forms, self._copies, strict=False), [], [], {}
+        for form, room in held:
+            if form in self._reserved:
+                self._reserved[form].append(room)
+
+    def room_of(self, tensor: Tensor) -> Tensor | None:
+        """The memory for a copy that is still owed, which is free until then."""
+        return self._copies[self._owed[id(tensor)][0]] if id(tensor) in self._owed else None
+
+    def copy_in_pieces(self, tensor: Tensor) -> PieceCopies | None:
+        """For a step that overwrites this contiguous tensor, if its copy is still owed."""
+        if (room := self.room_of(tensor)) is None:
+            return None
+        marks = self._in_pieces[id(tensor)] = np.zeros(-(-tensor.nbytes // CHUNK_BYTES), np.uint8)
+        return PieceCopies(room, marks)
+
+    def move(self, tensor: Tensor, new: Tensor) -> Tensor:
+        """Gives an owed tensor new memory, and keeps the old as its copy. Returns its `room_of`."""
+        self._is_moving, (place, _) = True, self._owed[id(tensor)]
+        room, self._copies[place] = self._copies[place], tensor.data
+        del self._owed[id(tensor)]
+        tensor.data, self._is_moving = new, False
+        return room
+
+    @contextmanager
+    def shielded(self) -> Iterator[None]:
+        """Anything may write to the owed tensors in here. Those that cannot be sealed are copied first."""
+        owed = (tensor for _, tensor in self._owed.values() if is_large(tensor))
+        self._seals = [*filter(None, map(seal, owed))]
+        self._copy_owed(self._owed.keys() - {id(each.tensor) for each in self._seals})
+        yield
+        self._unseal()
+
+    def _unseal(self) -> None:
+        for each in self._seals:
+            if not each.is_unbroken and (room := self.room_of(each.tensor)) is not None:
+                room.copy_(each.original)
+                del self._owed[id(each.tensor)]
+        self._seals = []
+
+    def copy_now(self, tensors: Iterable[Tensor]) -> None:
+        """Those whose copies are still owed."""
+        self._copy_owed(self._owed.keys() & map(id, tensors))
+
+    def complete(self, but: Iterable[Tensor] = ()) -> None:
+        self._unseal()
+        self._copy_owed(self._owed.keys() - map(id, but))
+
+    def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
+        """Writes the first copies over these tensors. Returns the others, each in memory of its own."""
+        self.complete()
+        tensors = [*map(local, tensors)]
+        pairs = [*zip(self._copies, self._forms, strict=True)]
+        for tensor, (kept, form) in zip(tensors, pairs, strict=False):
+            if Form.of(tensor) != form:
+                tensor.data = torch.empty_like(kept, device=form.device)
+        _copy(tensors, self._copies[: len(tensors)])
+        return [kept.to(form.device, copy=True) for kept, form in pairs[len(tensors) :]]
+
+    def _copy_owed(self, ids: set[int]) -> None:
+        whole = [self._owed[each] for each in ids if each not in self._in_pieces]
+        _copy([self._copies[place] for place, _ in whole], [tensor for _, tensor in whole])
+        for each in ids & self._in_pieces.keys():
+            place, tensor = self._owed[each]
+            for number in np.flatnonzero(self._in_pieces[each] == 0).tolist():
+                piece = slice(number * CHUNK_BYTES, (number + 1) * CHUNK_BYTES)
+                _bytes_of(self._copies[place])[piece] = _bytes_of(tensor)[piece]
+        self._owed = {each: owed for each, owed in self._owed.items() if each not in ids}
+
+    def _allocate(self, like: Tensor, device: torch.device) -> Tensor:
+        if device in self._crowded:
+            return torch.empty_like(like, device="cpu", pin_memory=device.type == "cuda")
+        return torch.empty_like(like, device=device)
+
+
+def free_bytes(device: torch.device) -> int:
+    """With what PyTorch has cached. Only CUDA's is known."""
+    if device.type != "cuda":
+        return 0
+    cached = torch.cuda.memory_reserved(device) - torch.cuda.memory_allocated(device)
+    return torch.cuda.mem_get_info(device)[0] + cached
+
+
+def _copy(targets: list[Tensor], sources: list[Tensor]) -> None:
+    """Through `.data`, so that no graph which has saved a tensor takes it for changed."""
+    batched: dict[tuple[torch.device, torch.dtype], list[tuple[Tensor, Tensor]]] = defaultdict(list)
+    large: list[tuple[Bytes, Bytes]] = []
+    for target, source in zip(targets, sources, strict=True):
+        if target.is_cuda and source.is_cuda and source.is_floating_point():  # a few kernels do them all
+            batched[source.device, source.dtype].append((target.data, source.data))
+        elif _is_large_block(source) and _is_large_block(target):
+            large.append((_bytes_of(target), _bytes_of(source)))
+        else:
+            target.data.copy_(source.data)
+    copy_on_threads(large)
+    for pairs in batched.values():
+        torch._foreach_copy_([target for target, _ in pairs], [source for _, source in pairs])
+
+
+def _is_large_block(tensor: Tensor) -> bool:
+    is_large = tensor.is_cpu and tensor.nbytes >= LARGE_BYTES and type(tensor.data) is Tensor
+    return (
+        is_large
+        and tensor.is_contiguous()
+        and not (tensor.is_conj() or tensor.is_neg() or tensor.is_quantized)
+    )
+
+
+def _bytes_of(tensor: Tensor) -> Bytes:
+    return tensor.data.view(-1).view(torch.uint8).numpy()
