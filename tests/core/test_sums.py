@@ -63,7 +63,14 @@ def test_both_halves_give_a_norm_the_same_bits():
     draw = np.random.default_rng(0)
     values = (draw.standard_normal(3 * CHUNK) * np.exp(3 * draw.standard_normal(3 * CHUNK))).astype("f4")
     for count in (*range(300), *draw.integers(300, CHUNK, 50), CHUNK):
-        assert sums.squares(values[1:][:count]) == sums.squares_in_numpy(values[1:][:count])
+        native_sums, numpy_sums = np.empty((2, -(-count // CHUNK)))
+        sums.squares(values[1:][:count], CHUNK, native_sums)
+        sums.squares_in_numpy(values[1:][:count], CHUNK, numpy_sums)
+        assert native_sums.tolist() == numpy_sums.tolist()
+    halves = sums.norm(
+        values[5:], lambda work, count, grain: [work(slice(grain, count)), work(slice(0, grain))]
+    )
+    assert halves == sums.norm(values[5:])
     assert sums.norm(values[5:]) == pytest.approx(np.linalg.norm(values[5:].astype("f8")), rel=1e-12)
 
 

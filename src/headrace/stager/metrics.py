@@ -88,6 +88,7 @@ class MetricsSampler:
                 self._compute_s[session],
                 session.supply.scale,
                 self._time_percent(session),
+                session.costly,
             )
             for session in self._starved
         ]

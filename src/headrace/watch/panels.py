@@ -110,6 +110,8 @@ def grid(current: CurrentState, finished: bool) -> list[list[Cell]]:
         cell["version"] = trainer.version
         percents = zip(ACTIVITIES, trainer.time_percent if state != "gone" else b"", strict=False)
         cell["time_shares"] = {activity: percent / 100 for activity, percent in percents}
+        if costly := trainer.costly:
+            cell["costly_line"] = {"what": costly.what, "ms": round(costly.seconds * 1e3, 1)}
         cells[trainer.id] = group, cell | {"compute_ms": round(trainer.compute_s * 1e3, 1)}
 
     for gone in current.gone.values():

@@ -226,6 +226,9 @@ def _trainers(seen: Overview, room: int) -> Iterator[Text]:
         words += ", {between:.0%} between batches" if shares["between"] >= 0.005 else ""
         words += ", {replaying:.0%} on replays alone" if shares["replaying"] else ""
         yield Text(words.format(**shares), "dim")
+    cells = [cell for group in seen["grid"] for cell in group if cell["state"] != "gone"]
+    if costly := [cell["costly_line"] for cell in cells if "costly_line" in cell]:
+        yield Text("{ms:,.0f} ms a version: {what}".format(**max(costly, key=lambda line: line["ms"])))
 
 
 def _map(cover: dict[str, Any], room: int) -> Iterator[Text]:

@@ -8,7 +8,7 @@ from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.measures import CostlyLine, Means, Measures
 from headrace.core.samples import Span
 from headrace.core.stored.records import Decision, FileRef, FirstWeights
 from headrace.core.transfer.chunks import Share
@@ -163,6 +163,7 @@ class Gradient(Message):
     draft: int = 0
     measures: Measures | None = None
     samples: Natural = 0  # it is of so many of the batch's first, and any others go back
+    costly: CostlyLine | None = None
 
 
 class Abandon(Message):

@@ -11,7 +11,7 @@ from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Natural, Weight
+from headrace.core.bounds import Name, Natural, Seconds, Weight
 
 MOST_METRICS, LONGEST_METRIC_NAME, LARGEST_METRIC = 16, 64, 1e200
 MOST_POOLED_METRICS = 256  # since trainers may give different names
@@ -35,6 +35,13 @@ PooledMeans = Annotated[
 # The root mean square of the weights, from a few of them, and 0 in most versions. See divergence.py.
 WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
+
+
+class CostlyLine(Struct, frozen=True, array_like=True):
+    """The part of a script that most delays its rounds' ends: see trainer/loop/costly_lines.py."""
+
+    what: Name
+    seconds: Seconds  # for a version
 
 
 class Measures(Struct, frozen=True, array_like=True):

@@ -21,7 +21,7 @@ from pyroaring import BitMap
 
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.monitoring.divergence import LossWatch
-from headrace.core.monitoring.measures import MOST_METRICS, keep_latest
+from headrace.core.monitoring.measures import MOST_METRICS, CostlyLine, keep_latest
 from headrace.core.stored import migrations
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -57,6 +57,7 @@ class TrainerMetrics(Struct, array_like=True, gc=False):
     batch_share: Amount  # below 1 if its batches were cut so that it keeps up
     # A byte for each of ACTIVITIES: the percentage of its time lately. For the rest it was late or behind.
     time_percent: Annotated[bytes, Meta(max_length=len(ACTIVITIES))] = b""
+    costly: CostlyLine | None = None
 
 
 class StagerMetrics(Struct, array_like=True):

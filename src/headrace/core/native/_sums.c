@@ -229,20 +229,23 @@ static double pairwise_squares(const f32 *values, Py_ssize_t count) {
     return sum;
 }
 
-/* squares(float32 values) returns the sum of their squares. */
-static PyObject *squares(PyObject *module, PyObject *array) {
-    Py_buffer values;
-    double sum;
-    if (PyObject_GetBuffer(array, &values, PyBUF_SIMPLE)) return NULL;
+/* squares(float32 values, chunk, float64 out) writes the sum of the squares of each chunk of so many values. */
+static PyObject *squares(PyObject *module, PyObject *arguments) {
+    Py_buffer values, out;
+    Py_ssize_t chunk;
+    if (!PyArg_ParseTuple(arguments, "y*nw*", &values, &chunk, &out)) return NULL;
+    Py_ssize_t count = values.len / (Py_ssize_t)sizeof(f32), chunks = out.len / (Py_ssize_t)sizeof(f64);
+    int sound = chunk > 0 && chunks == count / chunk + (count % chunk > 0);
     Py_BEGIN_ALLOW_THREADS
-    sum = pairwise_squares(values.buf, values.len / (Py_ssize_t)sizeof(f32));
+    for (Py_ssize_t n = 0; sound && n < chunks; n++)
+        ((f64 *)out.buf)[n] = pairwise_squares((const f32 *)values.buf + n * chunk, Py_MIN(chunk, count - n * chunk));
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&values);
-    return PyFloat_FromDouble(sum);
+    PyBuffer_Release(&values), PyBuffer_Release(&out);
+    return sound ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the output needs a place for each chunk");
 }
 
 static PyMethodDef methods[] = {
-    {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_O, NULL}, {NULL, NULL, 0, NULL}};
+    {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&definition); }

@@ -23,6 +23,8 @@ from headrace.core.layout import ModelSpec
 from headrace.core.native import int8
 
 Vector = NDArray[Any]
+# Calls a function on slices that cover so many values, each of which starts at a multiple of the last number.
+InParts = Callable[[Callable[[slice], object], int, int], object]
 
 CHUNK = 1 << 15  # elements: the running sum stays in the core's own cache while the terms stream past
 UPPER, SHIFT, HALF = np.uint32(0xFFFF0000), np.uint32(16), np.uint32(0x7FFF)
@@ -80,17 +82,27 @@ def widen(packed: Vector, out: Vector) -> None:
     run(Kernel.WIDEN, (packed,), out, 1)
 
 
-def norm(values: Vector) -> float:
-    """The 2-norm of contiguous values, with the same bits on every machine.
+def norm(values: Vector, in_parts: InParts = lambda work, count, _: work(slice(0, count))) -> float:
+    """The 2-norm of contiguous values, with the same bits on every machine, however the work is divided.
 
     PyTorch and BLAS promise no order of addition, and `sum` changed in Python 3.12.
     """
-    of_chunk = squares if values.dtype == np.float32 else squares_in_numpy
-    return math.sqrt(math.fsum(of_chunk(values[at : at + CHUNK]) for at in range(0, len(values), CHUNK)))
+    of_chunks, out = (
+        squares if values.dtype == np.float32 else squares_in_numpy,
+        np.empty(-(-len(values) // CHUNK)),
+    )
+
+    def work(part: slice) -> None:
+        of_chunks(values[part], CHUNK, out[part.start // CHUNK : -(-part.stop // CHUNK)])
+
+    in_parts(work, len(values), CHUNK)
+    return math.sqrt(math.fsum(out.tolist()))
 
 
-def squares_in_numpy(values: Vector) -> float:
-    return float(np.square(values, dtype=np.float64).sum())
+def squares_in_numpy(values: Vector, chunk: int, out: Vector) -> None:
+    out[:] = [
+        np.square(values[at : at + chunk], dtype=np.float64).sum() for at in range(0, len(values), chunk)
+    ]
 
 
 def run_in_numpy(kernel: Kernel, inputs: tuple[Vector, ...], out: Vector, number: float) -> float:
@@ -175,6 +187,6 @@ NATIVE = find_spec("headrace.core.native._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
     import_module("headrace.core.native._sums").run if NATIVE else run_in_numpy
 )
-squares: Callable[[Vector], float] = (
+squares: Callable[[Vector, int, Vector], None] = (
     import_module("headrace.core.native._sums").squares if NATIVE else squares_in_numpy
 )

@@ -45,6 +45,7 @@ from headrace.core.messages import (
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
+from headrace.core.monitoring.measures import CostlyLine
 from headrace.core.settings.retraining import CALLED_OFF
 from headrace.core.stored.records import FirstWeights, Phase, TrainerEvent, TrainerNews
 from headrace.core.transfer.files import transfer_time_s
@@ -101,6 +102,7 @@ class TrainerSession:
         self._is_unjudged = False  # that one is with this stager, and has no verdict yet
         self._applied_in = 0  # the latest version that has one of its gradients
         self.deadline = StartDeadline()
+        self.costly: CostlyLine | None = None  # as its latest said, for `status`
 
     @property
     def is_computing(self) -> bool:
@@ -254,7 +256,7 @@ class TrainerSession:
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.supply.batches:
-                self.last_gradient = message.number
+                self.last_gradient, self.costly = message.number, message.costly
                 return self._on_gradient(message, run, now)
             case Reached():
                 effects = self._on_reached(message, run, now)

@@ -297,7 +297,7 @@ class Gradients:
 
 
 def _clipping(values: NDArray[Any], clip_norm: float | None) -> float:
-    return 1.0 if clip_norm is None else min(1.0, clip_norm / (sums.norm(values) + 1e-6))
+    return 1.0 if clip_norm is None else min(1.0, clip_norm / (sums.norm(values, _in_parts) + 1e-6))
 
 
 def _as_tensor(values: NDArray[Any]) -> Tensor:
@@ -308,8 +308,8 @@ def _as_tensor(values: NDArray[Any]) -> Tensor:
         return torch.from_numpy(values)
 
 
-def _in_parts(work: Callable[[slice], object], count: int) -> None:
+def _in_parts(work: Callable[[slice], object], count: int, grain: int = int8.VALUES) -> None:
     """Call `work` on slices that cover `range(count)`, on a few threads if that is long."""
     parts = max(1, min(usable_threads(), count // VALUES_PER_THREAD))
-    starts = [count * part // parts // int8.VALUES * int8.VALUES for part in range(parts)]  # whole blocks
+    starts = [count * part // parts // grain * grain for part in range(parts)]
     side_by_side(work, [*map(slice, starts, [*starts[1:], count])])

@@ -27,6 +27,9 @@ from headrace.trainer.loop import signals
 LEAST_MODEL_BYTES = 512 << 10  # a smaller gradient is sent in less time than its hooks would take
 LEAST_BYTES = 256 << 10  # in one announcement, since each is a message that wakes the stager
 MOST_BYTES = 4 << 20  # and once this much is waiting, it is announced even in the middle of a tensor
+_AT_STEP = "sending the whole gradient at `step`, and its sum then takes longer too, because"
+SET_BY_HAND = f"{_AT_STEP} `.grad` does not come from a plain `backward`"
+CHANGED_AFTERWARDS = f"{_AT_STEP} the loop changes `.grad` after `backward` (to clip, pass clip_norm)"
 
 
 # What earlier steps say about this one: when each gradient will be final, and whether to send it then.
@@ -172,7 +175,7 @@ class GradientStream:
         # Hooks may run on other threads. It is reentrant because the sink may call back.
         self._lock = threading.RLock()
         self._pid = os.getpid()
-        large = gradients.count * gradients.dtype.itemsize >= LEAST_MODEL_BYTES
+        self._has_hooks = large = gradients.count * gradients.dtype.itemsize >= LEAST_MODEL_BYTES
         handles = [
             parameter.register_post_accumulate_grad_hook(_hook_for(weakref.ref(self), number))  # type: ignore[no-untyped-call]
             for number, parameter in enumerate(gradients.parameters if large else ())
@@ -198,6 +201,12 @@ class GradientStream:
                 self._stream(pending, [])  # every hook may have run before the slot came
             pending.announcer.announce(pending.writer.landed(wait=False))
             return pending.writer.is_copying()
+
+    def why_late(self) -> str:
+        """For the user, if `finish` must write the whole gradient because of what the loop does."""
+        if (pending := self._pending) and pending.has_fired:
+            return "" if pending.mode is Mode.STREAM else CHANGED_AFTERWARDS
+        return SET_BY_HAND if self._has_hooks else ""
 
     def finish(self, vector: NDArray[Any], samples: int) -> bool:
         """Write all that the hooks have not. False if some of that is not finite."""

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar
 
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
@@ -19,6 +20,7 @@ from headrace.core.messages import (
     Abandon,
     BatchRef,
     Dismiss,
+    Gradient,
     Load,
     MainLease,
     Message,
@@ -29,7 +31,7 @@ from headrace.core.messages import (
     Update,
     Written,
 )
-from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.measures import CostlyLine, Means, Measures
 from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -106,6 +108,7 @@ class ReplicaDriver(Generic[BatchT]):
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
+        self.costliest: Callable[[], CostlyLine | None] = lambda: None  # see costly_lines.py
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self.means = MeanKeeper()
         self._draft: Draft | None = None
@@ -282,6 +285,8 @@ class ReplicaDriver(Generic[BatchT]):
         """Returns the answer, if the effect is a job."""
         replica = self._replica
         match effect:
+            case Gradient():
+                self._send(replace(effect, costly=self.costliest()))
             case Message():
                 self._send(effect)
             case ev.StepAhead(arrived):

@@ -21,6 +21,7 @@ from headrace.core.settings.run import Run, check_settled, node_name
 from headrace.core.stored.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
+from headrace.trainer.device import Device
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
@@ -171,6 +172,8 @@ class Trainer:
         self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer, driver.goes_by = own_weights.prepare_offer, replica.goes_by
+        if type(replica.device) is Device:  # an accelerator's work is not timed by the host's clock
+            driver.costliest = replica.costs.worst
         self._parts = parts = Parts(
             self._run,
             node,

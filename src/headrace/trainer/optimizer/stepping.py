@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 
 from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.interfaces import PrivateMean
+from headrace.trainer.loop.costly_lines import CostlyLines
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
@@ -54,6 +55,7 @@ class Stepping:
         self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
         self.may_sweep = self.hides_mean and gradients.torch_dtype is torch.float32
         self.generator = torch.Generator()  # for whatever the script's code draws in a step
+        self.costs = CostlyLines()
         self._shared = SharedSettings(optimizer)
         self.scheduling = Scheduling(scheduler, self._loaded_apart, self.generator)
         self.hyperparameters = Hyperparameters(
@@ -90,11 +92,18 @@ class Stepping:
                     )
                     self._sweep_between(hooks, guard)
                 else:  # any thread could write to a parameter's own `.grad`
-                    guard.step_first([], None)
-                    self._step_as_written(vector, hooks)
+                    with self._timing_pytorch():
+                        guard.step_first([], None)
+                        self._step_as_written(vector, hooks)
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
             gradients.end_loan()
+
+    def _timing_pytorch(self) -> AbstractContextManager[None]:
+        obstacle = sweep.obstacle(self.optimizer, self.gradients.parameters) if self.hides_mean else ""
+        return self.costs.timing(
+            obstacle and f"the optimizer's step, which is not in one pass because of {obstacle}"
+        )
 
     def _step_as_written(self, vector: NDArray[Any], hooks: StepHooks) -> None:
         optimizer = self.optimizer
@@ -110,8 +119,9 @@ class Stepping:
         used = gradients.flags_in(vector).nonzero()[0].tolist()
         rest, possible = {*used}, sweep.plan(optimizer, gradients.parameters) if self.may_sweep else []
         if not (planned := [each for each in possible if each.number in rest]):
-            guard.step_first([], None)
-            optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
+            with self._timing_pytorch():
+                guard.step_first([], None)
+                optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
             return
         mean = gradients.piece_reader(vector, self._clip_norm)
         hashed = self._sweep(planned, mean, guard)
@@ -129,7 +139,7 @@ class Stepping:
                 guard.around_hooks() if hooks.any_before(optimizer) else nullcontext(),
                 drawing_from(self.generator),
             ):
-                args, kwargs = call = hooks.run_before(optimizer)
+                args, kwargs = call = hooks.run_before(optimizer, self.costs)
             plain = {
                 n: p.grad
                 for n, p in enumerate(trained)
@@ -150,7 +160,7 @@ class Stepping:
                 each.written[0].grad = plain[each.number]
             guard.after_step(hashed, hooks.any_after(optimizer))
             with drawing_from(self.generator):
-                hooks.run_after(optimizer, call)
+                hooks.run_after(optimizer, call, self.costs)
 
     def _sweep(
         self, planned: list[sweep.Swept], mean: MeanReader, guard: StepGuard

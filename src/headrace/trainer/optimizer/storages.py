@@ -48,7 +48,7 @@ def is_anchored(tensor: Tensor) -> bool:
 
 
 def _has_one_holder(storage: UntypedStorage) -> bool:
-    return _CAN_COUNT and _holders(storage) == _SOLE_HOLDER and not storage.is_shared()  # type: ignore[no-untyped-call]
+    return _CAN_COUNT and _holders(storage) == _SOLE_HOLDER and not storage.is_shared()
 
 
 def _holders(storage: UntypedStorage) -> int:

@@ -19,6 +19,7 @@ from torch.optim import Optimizer
 from headrace.core.columns import Bytes
 from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.loop.costly_lines import line_of
 from headrace.trainer.optimizer import optimizing, rules
 from headrace.trainer.threads import side_by_side
 
@@ -84,6 +85,24 @@ def takes_most(optimizer: Optimizer, trained: list[Tensor], with_moments: bool =
         if rules.rule_for(type(optimizer), group, each.is_complex(), count=1)
     ]
     return 2 * sum(each.nbytes for each in taken) > sum(each.nbytes for each in trained)
+
+
+def obstacle(optimizer: Optimizer, trained: list[Tensor]) -> str:
+    """What in the script keeps the kernel from a step, in words. Empty if it would gain nothing anyway."""
+    if not _could_gain(trained):
+        return ""
+    if type(optimizer) not in rules.KNOWN:
+        return f"its class {type(optimizer).__name__} (Adam, AdamW and SGD are)"
+    for group in optimizer.param_groups:
+        for name in (*rules.NOT_REPRODUCED, *["fused"] * isinstance(optimizer, torch.optim.SGD)):
+            if group.get(name):
+                return f"{name}=True"
+        if isinstance(group["lr"], Tensor):
+            return "a rate that is a tensor"
+    if not optimizing.has_stock_step(optimizer):
+        return f"its replacement by {line_of(optimizer.step)}"
+    is_plain = any(are_plain([each]) for each in trained if is_large(each))
+    return "its settings, or tensors that overlap" if is_plain else "weights that are not contiguous float32"
 
 
 class Pass:
@@ -165,9 +184,12 @@ def is_large(value: Any) -> bool:
 
 
 def _is_worth_it(optimizer: Optimizer, trained: list[Tensor]) -> bool:
+    return type(optimizer) in rules.KNOWN and _could_gain(trained)
+
+
+def _could_gain(trained: list[Tensor]) -> bool:
     return (
         rules.NATIVE
-        and type(optimizer) in rules.KNOWN
         and all(each.is_cpu and each.layout is torch.strided for each in trained)
         and sum(each.nbytes for each in trained) >= LEAST_BYTES
     )

@@ -96,6 +96,7 @@ class TorchReplica:
         self._stepping = Stepping(
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
         )
+        self.costs = self._stepping.costs
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
         self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
         self._copy = self.state.new_copy()
@@ -222,7 +223,7 @@ class TorchReplica:
         if not self._has_submitted:  # most such changes are made by the first forward pass
             self.state.form.check_entries()
             self._has_submitted = True
-        with np.errstate(all="ignore"):
+        with np.errstate(all="ignore"), self.costs.timing(self._stream.why_late()):
             return self._write_statistics(vector, samples, self._stream.finish(vector, samples))
 
     def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:

@@ -12,6 +12,7 @@ from typing import Any
 
 from torch.optim import Optimizer
 
+from headrace.trainer.loop.costly_lines import CostlyLines, line_of
 from headrace.trainer.optimizer.optimizing import step_hook_tables
 
 StepHook = Callable[[Any], object]  # it is given the optimizer
@@ -45,26 +46,31 @@ class StepHooks:
     def any_after(self, optimizer: Optimizer) -> bool:
         return self.after is not None or any(step_hook_tables(optimizer)[1::2])
 
-    def run_before(self, optimizer: Optimizer) -> StepCall:
+    def run_before(self, optimizer: Optimizer, costs: CostlyLines) -> StepCall:
         """In PyTorch's order. Returns the arguments of `step`, which a registered hook may replace."""
         if self.before is not None:
-            self.before(optimizer)
+            _timed(costs, self.before, optimizer)
         call: StepCall = (optimizer,), {}
         for hook in chain(*(table.values() for table in step_hook_tables(optimizer)[::2])):
-            if (result := hook(optimizer, *call)) is not None:
+            if (result := _timed(costs, hook, optimizer, *call)) is not None:
                 if not (isinstance(result, tuple) and len(result) == 2):
                     raise RuntimeError(f"A step pre-hook returned {result}: return None, or (args, kwargs).")
                 call = result
         return call
 
-    def run_after(self, optimizer: Optimizer, call: StepCall) -> None:
+    def run_after(self, optimizer: Optimizer, call: StepCall, costs: CostlyLines) -> None:
         for hook in chain(*(table.values() for table in reversed(step_hook_tables(optimizer)[1::2]))):
-            hook(optimizer, *call)
+            _timed(costs, hook, optimizer, *call)
         if self.after is not None:
-            self.after(optimizer)
+            _timed(costs, self.after, optimizer)
 
 
 NO_HOOKS = StepHooks()
+
+
+def _timed(costs: CostlyLines, hook: Callable[..., Any], *arguments: Any) -> Any:
+    with costs.timing(f"the step hook {line_of(hook)}"):
+        return hook(*arguments)
 
 
 def why_not_reproducible(optimizer: Optimizer) -> str:
