@@ -113,12 +113,12 @@ SLY_CHANGES = {
     "a view": lambda moment: moment.data[3].zero_(),
     "its strides": lambda moment: setattr(moment, "data", moment.data.as_strided(moment.shape, (1, 1031))),
     "its sign": lambda moment: setattr(moment, "data", torch._neg_view(moment.data)),
-    "another seal": lambda moment: [moment.data.add_(1), torch._lazy_clone(moment)],
+    "another tripwire": lambda moment: [moment.data.add_(1), torch._lazy_clone(moment)],
 }
 
 
 @pytest.mark.parametrize("change", SLY_CHANGES)
-def test_a_seal_is_broken_through(change):
+def test_a_tripwire_is_broken_through(change):
     pair = Pair(fused=True)
     for number in range(2):
         pair.step(number)
@@ -130,7 +130,7 @@ def test_a_seal_is_broken_through(change):
 
 
 @pytest.mark.parametrize("how", ["stepped", "unused", "viewed", "written by a hook", "with no copy"])
-def test_a_bit_that_flips_under_a_seal_stops_the_next_update(how):
+def test_a_bit_that_flips_under_a_tripwire_stops_the_next_update(how):
     pair, held = stepped()
     replica, mean = pair.replica, np.ones(pair.replica.spec.elements, "f4")
     flip_unseen(moment_of(pair.own))

@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.optim import Optimizer
 
-from headrace.core.columns import Bytes
 from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.loop.costly_lines import line_of
@@ -27,7 +26,7 @@ LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
 LEAST_VALUES = 64  # in a piece: XXH3 has other algorithms for fewer
 PIECE_VALUES = hashing.CHUNK_BYTES // 4
 VALUES_PER_THREAD = 1 << 19
-LARGE_BYTES = 64 << 10  # a smaller tensor is stepped in place in less time than it takes to move or seal
+LARGE_BYTES = 64 << 10  # a smaller tensor is stepped in place in less time than it takes to move or watch
 DTYPES = (torch.float32, torch.complex64)
 
 
@@ -45,7 +44,7 @@ class PieceCopies(NamedTuple):
     """Where a step in place leaves the weights that it overwrites."""
 
     room: Tensor
-    marks: Bytes  # one for each piece. The kernel sets it, so that no Ctrl-C can come between the two.
+    marks: bytearray  # the kernel sets one for each piece, so that no Ctrl-C can come between the two
 
 
 def plan(optimizer: Optimizer, trained: list[Tensor], gradients: Iterable[Tensor] = ()) -> list[Swept]:
@@ -116,7 +115,7 @@ class Pass:
         sources = [*map(_values_of, swept.written)]
         pairs = zip(into or swept.written, swept.written, sources, strict=True)
         self._arrays = sources + [values if to is of else _values_of(to) for to, of, values in pairs]
-        self._old = (_values_of(old.room), old.marks) if old else None
+        self._old = (_values_of(old.room), memoryview(old.marks)) if old else None
         self._values = len(sources[0])
         self._hashes: dict[int, Any] = {}  # by the start of each piece that has been stepped
 

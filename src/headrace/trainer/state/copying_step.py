@@ -29,13 +29,13 @@ class CopyingStep(StepGuard):
         moments: MomentHashes,
         early: EarlySweep | None,
         token: int,
-        seals: bool,
+        sets_wires: bool,
         script_runs: bool,
     ) -> None:
         """Make it before the update changes anything. The last two are for `MomentHashes.note_step`."""
         self._kept, self._moments = kept, moments
         self._early, self._token, self._checked = early, token, moments.checked
-        self._seals, self._script_runs = seals, script_runs
+        self._sets_wires, self._script_runs = sets_wires, script_runs
         unread = moments.unread()
         moments.forget()
         # By a moment's `id`: the memory for its copy, and the hash that it should have.
@@ -57,7 +57,7 @@ class CopyingStep(StepGuard):
         return early + self._step_into_copy(large, mean)
 
     def after_step(self, hashed: list[tuple[Tensor, int]], hooks_follow: bool) -> None:
-        self._moments.note_step(hashed, self._seals, self._script_runs or hooks_follow)
+        self._moments.note_step(hashed, self._sets_wires, self._script_runs or hooks_follow)
 
     def _step_into_copy(self, planned: list[Swept], mean: MeanReader | None) -> list[Pass]:
         kept, passes = self._kept, []
@@ -82,17 +82,18 @@ class CopyingStep(StepGuard):
             for each in passes
             for tensor, value in zip(each.swept.written, each.hashes(of_result=False), strict=True)
         }
-        # The kernel has hashed those that have moved. The others are still as they were in their copies.
+        # I3: a moment with a tripwire must have the hash with which the kernel has read it
         if any(
             read[id(moment)] != self._unread.pop(id(moment))[1]
             for moment, _ in moves
             if id(moment) in self._unread
         ):
             raise StateChanged
-        _require_hashes([*self._unread.values()])
+        _require_hashes([*self._unread.values()])  # those that have not moved, in their copies
         return passes
 
 
 def _require_hashes(expected: list[tuple[Tensor, int]]) -> None:
+    # I3: nothing is built on a moment that has gone wrong under its tripwire
     if hash_tensors([tensor for tensor, _ in expected]) != [value for _, value in expected]:
-        raise StateChanged  # I3: nothing is built on a moment that has gone wrong under its seal
+        raise StateChanged

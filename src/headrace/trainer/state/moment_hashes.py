@@ -1,8 +1,8 @@
 """The hashes that a native step takes of the weights and moments, so that a digest need not read them.
 
 The weights' serve only the digest just after the step, since the next gradient comes from the weights. A
-large moment's serves until the next step, as long as its seal is unbroken (optimizer/seals.py). That step
-hashes the moment as it reads it, so even a fault of the memory is found before anything is built on it.
+large moment's serves until the next step, as long as its tripwire is unbroken (optimizer/tripwires.py).
+That step hashes the moment as it reads it, so even a fault of the memory is found before it is built on.
 """
 
 from typing import Any, NamedTuple
@@ -12,10 +12,10 @@ from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
 from headrace.trainer.optimizer.schedulers import parts_of
-from headrace.trainer.optimizer.seals import Seal, seal
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.optimizer.sweep import is_large
+from headrace.trainer.optimizer.tripwires import Tripwire, tripwire_on
 
 LEAST_BYTES = 1 << 12  # counts and other small tensors are always read
 
@@ -42,33 +42,38 @@ class MomentHashes:
         self._weights = stepping.gradients.parameters
         self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
-        self._sealed: list[tuple[Seal, int]] = []  # each with its hash
+        self._wired: list[tuple[Tripwire, int]] = []  # each with its hash
         kinds = map(type, parts_of(stepping.scheduler))
         self._is_scheduler_stock = all(kind.__module__.startswith(("torch.", "headrace.")) for kind in kinds)
 
-    def note_step(self, hashed: list[tuple[Tensor, int]], seals: bool, script_runs: bool) -> None:
+    def note_step(self, hashed: list[tuple[Tensor, int]], sets_wires: bool, script_runs: bool) -> None:
         """Before the script's code runs again. `script_runs` if some is known to, before the next digest."""
         script_runs |= any(hooks for name, hooks in vars(self._optimizer).items() if "state_dict" in name)
         for tensor, value in hashed:
-            if seals and id(tensor) not in self._of_model and is_large(tensor) and (sealed := seal(tensor)):
-                self._sealed.append((sealed, value))
+            if (
+                sets_wires
+                and id(tensor) not in self._of_model
+                and is_large(tensor)
+                and (wire := tripwire_on(tensor))
+            ):
+                self._wired.append((wire, value))
             elif self._is_scheduler_stock and not script_runs:
                 self._stepped.append((tensor, Hashed.of(tensor, value)))
 
     def digest(self, state: Any) -> int:
-        """Reads all of it, but for what is sealed, or was just hashed in a step."""
+        """Reads all of it, but for what has a tripwire, or was just hashed in a step."""
         stepped, self._stepped = self._stepped, []
         known = {id(tensor): hashed.hash for tensor, hashed in stepped if hashed.seems_to_hold(tensor)}
-        self._sealed = [(sealed, value) for sealed, value in self._sealed if sealed.is_unbroken]
-        known |= {id(sealed.tensor): value for sealed, value in self._sealed}
+        self._wired = [(wire, value) for wire, value in self._wired if wire.is_unbroken]
+        known |= {id(wire.tensor): value for wire, value in self._wired}
         moments = self._moments()
         note_allocated(each for each in moments if id(each) not in known)
         self._read_the_rest(known, moments)
         return digest(state, known)
 
     def unread(self) -> list[tuple[Tensor, int]]:
-        """The moments that are trusted for their seals, with the hashes that they must still have."""
-        return [(sealed.tensor, value) for sealed, value in self._sealed if sealed.is_unbroken]
+        """The moments that are trusted for their tripwires, with the hashes that they must still have."""
+        return [(wire.tensor, value) for wire, value in self._wired if wire.is_unbroken]
 
     def note_script(self) -> None:
         """It may have run, and written where PyTorch does not count that."""
@@ -76,7 +81,7 @@ class MomentHashes:
 
     def forget(self) -> None:
         """Before they are written to, or when nothing is to be trusted."""
-        self._stepped, self._sealed, self.checked = [], [], {}
+        self._stepped, self._wired, self.checked = [], [], {}
 
     def _read_the_rest(self, known: dict[int, int], moments: list[Tensor]) -> None:
         dense = [each for each in self._weights if each.layout is torch.strided]

@@ -140,7 +140,7 @@ class TorchReplica:
         return self.check_before_step()
 
     def check_before_step(self) -> int:
-        """It sees all that the script has done, but reads no sealed moment: see moment_hashes.py."""
+        """It sees all that the script has done, but trusts tripwires: see moment_hashes.py."""
         if self._moments:
             self._moments.note_script()
         if self.early and self.early.has_undone_a_change():
@@ -281,8 +281,8 @@ class TorchReplica:
         state.form.check_strides()
         if self._moments:
             # One that repeats its steps may be the only replica, whose copy must outlast a check of it all.
-            seals, script_runs = not (self.early or self._is_repeating), bool(state.extras.settled)
-            guard = CopyingStep(self._copy.tensors, self._moments, self.early, token, seals, script_runs)
+            sets_wires, script_runs = not (self.early or self._is_repeating), bool(state.extras.settled)
+            guard = CopyingStep(self._copy.tensors, self._moments, self.early, token, sets_wires, script_runs)
         self._stepping.adopt()
         state.buffers.advance(vector, decision.maxima if decision else ())
         self.discard()

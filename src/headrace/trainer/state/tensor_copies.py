@@ -10,15 +10,14 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor
 
 from headrace.core.columns import Bytes
 from headrace.core.native.hashing import CHUNK_BYTES
-from headrace.trainer.optimizer.seals import Seal, seal
 from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.optimizer.sweep import PieceCopies, is_large
+from headrace.trainer.optimizer.tripwires import Tripwire, tripwire_on
 from headrace.trainer.team.tensors import local
 from headrace.trainer.threads import copy_on_threads
 
@@ -55,8 +54,8 @@ class TensorCopies:
         self._crowded: set[torch.device] = set()  # accelerators whose tensors are copied to the host
         self._is_moving = False  # if that was interrupted, a copy may share its tensor's memory
         self._owed: dict[int, tuple[int, Tensor]] = {}  # by `id`: the place of its copy, and the tensor
-        self._in_pieces: dict[int, Bytes] = {}  # likewise: which pieces a step has copied
-        self._seals: list[Seal] = []  # of owed tensors, while the script's hooks run
+        self._in_pieces: dict[int, bytearray] = {}  # likewise: which pieces a step has copied
+        self._wires: list[Tripwire] = []  # of owed tensors, while the script's hooks run
 
     def reserve(self, forms: list[Form], still_to_come: int, on_host: bool) -> None:
         """Before any batch, so that each meets the same free memory, whether it is the first or a later one.
@@ -76,7 +75,7 @@ class TensorCopies:
 
     def keep(self, tensors: list[Tensor], later: Iterable[Tensor] = ()) -> None:
         """Those in `later` are owed. Until their copies are taken, they may be written to only `shielded`."""
-        self._owed, self._in_pieces, self._seals, put_off = {}, {}, [], {*map(id, later)}
+        self._owed, self._in_pieces, self._wires, put_off = {}, {}, [], {*map(id, later)}
         tensors = [*map(local, tensors)]
         forms = [*map(Form.of, tensors)]
         if forms != self._forms or self._is_moving:
@@ -106,7 +105,7 @@ class TensorCopies:
         """For a step that overwrites this contiguous tensor, if its copy is still owed."""
         if (room := self.room_of(tensor)) is None:
             return None
-        marks = self._in_pieces[id(tensor)] = np.zeros(-(-tensor.nbytes // CHUNK_BYTES), np.uint8)
+        marks = self._in_pieces[id(tensor)] = bytearray(-(-tensor.nbytes // CHUNK_BYTES))
         return PieceCopies(room, marks)
 
     def move(self, tensor: Tensor, new: Tensor) -> Tensor:
@@ -119,26 +118,26 @@ class TensorCopies:
 
     @contextmanager
     def shielded(self) -> Iterator[None]:
-        """Anything may write to the owed tensors in here. Those that cannot be sealed are copied first."""
+        """Anything may write to the owed tensors in here. Any with no tripwire is copied first."""
         owed = (tensor for _, tensor in self._owed.values() if is_large(tensor))
-        self._seals = [*filter(None, map(seal, owed))]
-        self._copy_owed(self._owed.keys() - {id(each.tensor) for each in self._seals})
+        self._wires = [*filter(None, map(tripwire_on, owed))]
+        self._copy_owed(self._owed.keys() - {id(each.tensor) for each in self._wires})
         yield
-        self._unseal()
+        self._unwire()
 
-    def _unseal(self) -> None:
-        for each in self._seals:
+    def _unwire(self) -> None:
+        for each in self._wires:
             if not each.is_unbroken and (room := self.room_of(each.tensor)) is not None:
                 room.copy_(each.original)
                 del self._owed[id(each.tensor)]
-        self._seals = []
+        self._wires = []
 
     def copy_now(self, tensors: Iterable[Tensor]) -> None:
         """Those whose copies are still owed."""
         self._copy_owed(self._owed.keys() & map(id, tensors))
 
     def complete(self, but: Iterable[Tensor] = ()) -> None:
-        self._unseal()
+        self._unwire()
         self._copy_owed(self._owed.keys() - map(id, but))
 
     def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
@@ -157,7 +156,7 @@ class TensorCopies:
         _copy([self._copies[place] for place, _ in whole], [tensor for _, tensor in whole])
         for each in ids & self._in_pieces.keys():
             place, tensor = self._owed[each]
-            for number in np.flatnonzero(self._in_pieces[each] == 0).tolist():
+            for number in (n for n, is_copied in enumerate(self._in_pieces[each]) if not is_copied):
                 piece = slice(number * CHUNK_BYTES, (number + 1) * CHUNK_BYTES)
                 _bytes_of(self._copies[place])[piece] = _bytes_of(tensor)[piece]
         self._owed = {each: owed for each, owed in self._owed.items() if each not in ids}

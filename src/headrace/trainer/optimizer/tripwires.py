@@ -1,9 +1,9 @@
 """Tells whether the script has written to a tensor, without reading it, and keeps what it held if so.
 
-A seal is a copy-on-write twin. PyTorch moves the tensor to new memory before it lets anybody write, be that
-through `.data`, NumPy, an extension or a mere `data_ptr`. So a tensor that still lies where its twin does is
-as it was. A seal cannot see a fault of the memory, nor a write to an address that was taken earlier: whoever
-trusts one must still hash the tensor when it is next read. See journal/round-end.md.
+A tripwire is a copy-on-write twin. PyTorch moves the tensor to new memory before it lets anybody write, be
+that through `.data`, NumPy, an extension or a mere `data_ptr`. So a tensor that still lies where its twin
+does is as it was. A tripwire cannot see a fault of the memory, nor a write to an address that was taken
+earlier: whoever trusts one must still hash the tensor when it is next read. See journal/round-end.md.
 """
 
 from contextlib import suppress
@@ -15,7 +15,7 @@ from torch import Tensor
 from headrace.trainer.optimizer.storages import can_move
 
 
-class Seal(NamedTuple):
+class Tripwire(NamedTuple):
     """Drop it before taking the tensor's memory, or that costs a copy."""
 
     tensor: Tensor
@@ -27,11 +27,11 @@ class Seal(NamedTuple):
         return self.tensor.layout is torch.strided and _place_of(self.tensor) == self.place
 
 
-def seal(tensor: Tensor) -> Seal | None:
+def tripwire_on(tensor: Tensor) -> Tripwire | None:
     """None if anything else refers to its memory, and so could write to it unseen."""
     if can_move(tensor) and not tensor.requires_grad:
         with suppress(RuntimeError):  # PyTorch cannot share some memory, such as what it has borrowed
-            return Seal(tensor, torch._lazy_clone(tensor), _place_of(tensor))
+            return Tripwire(tensor, torch._lazy_clone(tensor), _place_of(tensor))
     return None
 
 
