@@ -86,10 +86,7 @@ class Stepping:
                 if not hooks and self.hides_mean and optimizing.only_reads_gradients(optimizer):
                     self._step_unseen(vector, guard)
                 elif self.sweeps_between(hooks):
-                    # A declared hook is there to write, which is slower in a mapping than in a copy.
-                    gradients.lend(
-                        vector, self._clip_norm, isinstance(vector, PrivateMean) and not hooks.before
-                    )
+                    gradients.lend(vector, self._clip_norm, isinstance(vector, PrivateMean))
                     self._sweep_between(hooks, guard)
                 else:  # any thread could write to a parameter's own `.grad`
                     with self._timing_pytorch():

@@ -75,14 +75,13 @@ def takes_most(optimizer: Optimizer, trained: list[Tensor], with_moments: bool =
     """Whether most of the weights are likely to be planned, once their moments exist."""
     if not (_is_worth_it(optimizer, trained) and optimizing.has_stock_step(optimizer)):
         return False
-    taken = [
-        each
-        for group in optimizer.param_groups
-        if rules.moments_of(group) or not with_moments
-        for each in group["params"]
-        if each.requires_grad and are_plain([each])
-        if rules.rule_for(type(optimizer), group, each.is_complex(), count=1)
-    ]
+    taken: list[Tensor] = []
+    for group in optimizer.param_groups:
+        if rules.moments_of(group) or not with_moments:
+            plain = [each for each in group["params"] if each.requires_grad and are_plain([each])]
+            kinds = {each.is_complex() for each in plain}
+            ruled = {kind for kind in kinds if rules.rule_for(type(optimizer), group, kind, count=1)}
+            taken += [each for each in plain if each.is_complex() in ruled]
     return 2 * sum(each.nbytes for each in taken) > sum(each.nbytes for each in trained)
 
 

@@ -260,8 +260,8 @@ class TorchReplica:
 
     @property
     def exposes_mean(self) -> bool:
-        if self._stepping.hides_mean:
-            return self._stepping.sweeps_between(self._hooks)
+        if self._stepping.hides_mean:  # `before_step` is there to write, which is faster in a copy
+            return self._hooks.before is None and self._stepping.sweeps_between(self._hooks)
         return not self.device.pins
 
     @uncollected()

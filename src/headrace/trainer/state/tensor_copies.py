@@ -36,10 +36,12 @@ class Form(NamedTuple):
     strides: tuple[int, ...]
     dtype: torch.dtype
     device: torch.device
+    is_plain: bool  # of no subclass that has memory of its own kind
 
     @classmethod
     def of(cls, tensor: Tensor) -> "Form":
-        return cls(tensor.shape, tensor.stride(), tensor.dtype, tensor.device)
+        is_plain = type(tensor) in (Tensor, torch.nn.Parameter) and not tensor.is_quantized
+        return cls(tensor.shape, tensor.stride(), tensor.dtype, tensor.device, is_plain)
 
     @property
     def nbytes(self) -> int:
@@ -69,7 +71,7 @@ class TensorCopies:
                 self._crowded.add(device)
                 if not on_host:
                     log.warning(NO_ROOM, nbytes / 1e9, device)
-            for form in own:
+            for form in (each for each in own if each.is_plain):
                 like = torch.empty_strided(form.shape, form.strides, dtype=form.dtype, device="meta")
                 self._reserved[form].append(self._allocate(like, device))
 
