@@ -66,6 +66,34 @@ One replica's check, copy, step and digest, at 32 M parameters in 16 tensors, on
 So 4 gains no time for one replica: mapping 128 MB costs about what copying it does. It is kept since it saves a copy of the model, and two passes where the memory is shared. 6 was not timed by itself.
 With 300 tensors of 66 KB, which is mostly Python, 5 took a version from 64 processor ms to 49. Before all these changes it took 60.
 
+## The frozen cases
+
+`uneven --trace` at 4cb478ff and 3000d3d1, in turn, on a quiet EPYC of 32 cores. `hooked` had 16 cores and `heavy` the other 16 at the same time, so they shared the memory. Every run kept the promises.
+
+| Three runs each | `hooked`, before | Now | `heavy`, before | Now |
+|---|---|---|---|---|
+| Share of the ceiling | 0.348, 0.388, 0.391 | **0.461, 0.463, 0.466** | 0.364, 0.397, 0.421 | **0.435, 0.455, 0.433** |
+| Held-out loss | 0.203, 0.164, 0.163 | 0.112, 0.109, 0.108 | 0.162, 0.144, 0.135 | 0.121, 0.104, 0.126 |
+| From the last `step` until the last stager has the mean, ms | 60, 57, 47 | 42, 51, 57 | 273, 294, 268 | 234, 254, 222 |
+| Until the last trainer's next pass, ms | 381, 368, 356 | 212, 206, 234 | 454, 435, 409 | 353, 387, 342 |
+| The trainers' processor time in 45 s, s | 228, 228, 230 | 170, 170, 176 | 167, 153, 158 | 117, 123, 120 |
+
+The medians rose 1.19 and 1.10 times. **The target of 1.5 is missed in both.** The step itself now takes 93 to 98 ms for its eight passes, and 117 to 123 for the nine with a hook, so it is at the memory's limit.
+In `heavy`, two thirds of what is left is the stagers' sum. In `hooked`, the wait for the slowest is now as large as the round's end. `churning`, `step` and a team were not timed.
+
+`loops --trainers 2`, once each on five cores of a machine with a load of 190, was mostly noise: the same code gave medians of 236 and 363 ms under Lightning.
+
+| Median ms of a step | DDP | Before | Now |
+|---|---|---|---|
+| A transformer of 6.3 M, SGD | 195 | 364 | 231 |
+| Fused AdamW | 219 | 283 | 238 |
+| The same under Lightning, twice | | 236, 363 | **463,** 262 |
+| Under Accelerate | | 266 | **362** |
+| An FNO of 9.5 M values, AdamW | 184 | 198 | 180 |
+
+In the traces of the second pair under Lightning, the check, the copy, the step and the digest took 46 ms before, and 31 now.
+In three more runs, through a plain loop, Lightning and Accelerate, hooks compared each of 126 updates with a plain step, and all had its bits. In the first, a trainer and a keeper were killed.
+
 ## The trainer's heap
 
 From the kernel's account of each mapping, at 25 M parameters with Adam: a trainer holds 7.5 copies of the model more than an empty one. Four are the user's, three are the copy of the state, and 0.5 is malloc's slack.
