@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
 from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
+from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.run import Run, are_locks_seen, is_held
@@ -33,6 +34,7 @@ from headrace.core.stored.records import FileRef
 
 EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
 JOINED_VARIABLE = "HEADRACE_JOINED_FILE"
+PULSES = 20  # how often a trainer touches that file in `hung_after_s`
 MOST_JOBS = 256  # that are remembered
 
 
@@ -134,7 +136,7 @@ def handed_on(run: Run) -> Lasting:
 
 def last_launch(run: Run) -> Exits | None:
     with contextlib.suppress(OSError, msgspec.MsgspecError):
-        return msgspec.json.decode((run.directory / EXITS_FILE).read_bytes(), type=Exits)
+        return msgspec.json.decode(read_whole(run.directory / EXITS_FILE), type=Exits)
     return None
 
 

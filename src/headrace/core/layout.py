@@ -10,6 +10,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import cached_property, lru_cache
+from itertools import pairwise
 from operator import attrgetter
 from typing import Annotated, Literal, TypeVar
 
@@ -23,7 +24,9 @@ T = TypeVar("T")
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
 MAX_SLICE_BYTES = 4 << 20  # above this, the stages of the sum no longer overlap
 LONGEST_DESCRIPTION = 4096
-GROWTH = 4  # of a large model's slices, from one turn of the grid to the next
+GROWTH = 4  # of a large model's first slices, from one size to the next
+FEW_HOPS, MOST_SHRINKING = 10, 8  # beyond those of 32 stagers, the least slice shrinks, to 16 KB
+TURNS = 32  # of a row. With 16, the few roots' links were slower than all the others by a tenth.
 MOST_MOVED = 2  # of the other members, for each one that joins or is lost, unless a row comes or goes
 
 
@@ -199,21 +202,28 @@ def _fill_rows(
 def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most: int) -> list[int]:
     """The slices' edges, in elements. `least` and `most` are a slice's usual limits, in bytes.
 
-    Large slices cost fewer messages, but the round ends with the slices that are written last: the first
-    layers', at the vector's start, and the flags at its end. So in a large model those are small. Sizes
-    change only after a whole turn of the grid, so that every stager has as much to do.
+    A slice is copied `hops` times on its way to its root, one copy after another, and as often on its way
+    back, and the round ends with one such trip. So there is a slice for every stager, and a larger grid has
+    smaller ones. But `TURNS` of a row bring the trip under a tenth of the exchange, so no more stagers than
+    that need be roots, and a stager's messages grow only with the row's length.
+
+    The slices that are written last are the first layers', at the vector's start, and the flags at its end.
+    So in a large model those are small. Sizes change only after every root has had one, so that each has as
+    much to do. See journal/slices-by-the-grid.md.
     """
-    itemsize, grid = model.nbytes // model.elements, width * groups
+    itemsize, hops = model.nbytes // model.elements, width + groups - 2
+    roots = width * min(groups, TURNS)
     if model.blocks:  # int8 is for thin links, where a hop is slow: about as many slices as float32 has
         most = max(2 * least, most // 4)
     edges, size = [0], 2 * least // itemsize
-    while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * grid:
-        edges += range(edges[-1] + size, edges[-1] + size * grid + 1, size)
+    while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * roots:
+        edges += range(edges[-1] + size, edges[-1] + size * roots + 1, size)
         size *= GROWTH
     start, stop = edges[-1], model.elements - (edges[1] // GROWTH if len(edges) > 1 else 0)
+    least = max(itemsize, least // MOST_SHRINKING, least * FEW_HOPS**2 // max(FEW_HOPS, hops) ** 2)
     count = affordable = max(1, (stop - start) * itemsize // least)
-    if affordable >= grid:
-        count = grid * -(-(stop - start) * itemsize // (grid * most))
+    if affordable >= roots:
+        count = roots * -(-(stop - start) * itemsize // (roots * most))
     elif affordable >= width:
         count = affordable // width * width
     edges += (start + (stop - start) * piece // count for piece in range(1, count + 1))
@@ -247,7 +257,8 @@ class Routes:
 
     def __init__(self, layout: Layout, suspected: Iterable[int], relieved: Iterable[int] = ()) -> None:
         assert layout.model is not None
-        absent, spared = set(suspected), set(relieved)
+        self.absent = absent = set(suspected)
+        spared = set(relieved)
         self.model, self._layout = layout.model, layout
         self.present = [[m.id for m in group if m.id not in absent] for group in layout.groups]
         self._able = [set(row) - spared or set(row) for row in self.present]  # to own slices
@@ -265,6 +276,11 @@ class Routes:
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
         )
         self.slices = len(self._edges) - 1
+
+    @cached_property
+    def largest_bytes(self) -> int:
+        """Of any slice. Most of the vector is in slices of about that size."""
+        return max(hi - lo for lo, hi in pairwise(self._edges)) * (self.model.nbytes // self.model.elements)
 
     def bounds(self, piece: int) -> tuple[int, int]:
         """The elements of a slice."""

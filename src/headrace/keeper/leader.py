@@ -71,6 +71,7 @@ from headrace.protocol.recovery.schedule_events import (
     ConsiderRestore,
     DigestLookedUp,
     LookUpDigest,
+    NodesGone,
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
@@ -311,6 +312,8 @@ class Leader:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
+            elif message.gone_nodes:
+                self._step_checkpoints(NodesGone(message.gone_nodes))
             elif message.call_off:
                 self.writer.step(CallOff(message.call_off))
             elif message.keep_checkpoint is not None:
@@ -591,6 +594,7 @@ class Leader:
             "copies": count_copies(self._keepers.copies(commit, now), status["committed"]),
             "etcd_leader": self._store.leader,
             "error": error or None,
+            "awaited_nodes": self._checkpoints.absences.unreached_names,
             "long_gaps": self._gaps.describe(),
         }
         wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)
@@ -600,7 +604,8 @@ class Leader:
         is_landing = self.commit_log.is_starting_afresh
         has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
         is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
-        link.send(Answer(published.pointer, status, self._metrics.pack() if history else b"", is_retraining))
+        packed, latest = self._metrics.pack() if history else b"", self.commit_log.pointer.decision
+        link.send(Answer(published.pointer, status, packed, is_retraining, main=latest.main if latest else 0))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -111,6 +111,7 @@ class Ask(Message):
     metrics_history: bool = False
     keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the history must hold it
     call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
+    gone_nodes: tuple[Name, ...] = ()  # by name: silent ones that are gone for good, so not to be waited for
 
 
 class Stop(Message):
@@ -132,3 +133,4 @@ class Answer(Message):
     metrics_history: bytes = b""  # if it was asked for, and the keeper has it yet
     is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
     donor: Member | None = None  # if WantDonor asked for one, and there is one
+    main: int = 0  # the trainer that the latest version names as the main one

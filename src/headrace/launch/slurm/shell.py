@@ -67,7 +67,7 @@ def time_limit_warnings() -> list[int]:
 
 
 def requeue(allocation: Allocation, most: int) -> None:
-    if allocation.requeues >= most:
+    if not allocation.may_requeue(most):
         raise HeadraceError(
             f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
         )
@@ -87,12 +87,15 @@ class JobShell(Shell):
     ) -> None:
         self._options, self._allocation, self._supervisor = options, allocation, supervisor
         self._warnings, self._placement, self._starts = warnings, placement, starts
-        self.may_requeue = allocation.requeues < options.requeues
         self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
         self._probes: dict[Simulation, NodeProbe] = {}  # of the nodes of those that have failed
         self._ask_slurm_at = 0.0
         self._lacks_room = False
         self._nodes_per_member = 0
+
+    @property
+    def may_requeue(self) -> bool:
+        return self._allocation.may_requeue(self._options.requeues)
 
     def rules(self, **more: Any) -> LaunchRules:
         options = self._options
@@ -168,18 +171,26 @@ class JobShell(Shell):
 
     def heed_warning(self) -> None:
         if self._warnings:
-            self._leave("The time limit is near.")
+            is_notice = signal.SIGTERM in self._warnings
+            self._leave("Slurm is taking the job's nodes away." if is_notice else "The time limit is near.")
+
+    def note_notice(self, has_notice: bool) -> None:
+        """The notice of a preemption counts as the time limit's warning."""
+        if has_notice and signal.SIGTERM not in self._warnings:
+            self._warnings.append(signal.SIGTERM)
 
     def look_at_simulations(self, is_amiss: bool) -> list[SimulationExit]:
         """Those that have ended, once it is known why. `is_amiss`: there are signs that a node has failed."""
         probes, ended = self._probes, [each for each in self._simulations if each.code is not None]
-        if self.lifecycle.closing:  # which has no time to ask Slurm
+        new = [each for each in ended if each not in probes]
+        is_due = new or ((is_amiss or probes) and time.monotonic() > self._ask_slurm_at)
+        self.heed_warning()
+        if is_due and not self.lifecycle.closing:  # which has no time to ask Slurm
+            self._check_nodes()
+        if self.lifecycle.closing:
             while probes:
                 probes.popitem()[1].close()
             return self.conclude(ended)
-        new = [each for each in ended if each not in probes]
-        if new or ((is_amiss or probes) and time.monotonic() > self._ask_slurm_at):
-            self._check_nodes()
         for each in new:
             if not each.has_finished() and set(each.nodes) <= set(self._allocation.nodes):
                 probes[each] = NodeProbe(self._allocation, each.nodes, was_killed(each.code or 0))
@@ -227,6 +238,9 @@ class JobShell(Shell):
     def _check_nodes(self) -> None:
         before, self._ask_slurm_at = self._allocation.nodes, time.monotonic() + ASK_SLURM_EVERY_S
         living = set(self._allocation.living_nodes())
+        # The notice ends the simulation too, perhaps with 0, and that may be seen first.
+        self.note_notice(self._allocation.is_preempted)
+        self.heed_warning()
         if failed := [node for node in before if node not in living]:
             log.warning("Slurm has given up on %s", ", ".join(failed))
         end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])

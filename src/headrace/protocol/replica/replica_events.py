@@ -22,6 +22,7 @@ from headrace.core.messages import (
     Update,
 )
 from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.stored.records import FirstWeights
 
 # Events from the link and from the training loop.
@@ -37,6 +38,7 @@ class Attached:
     weights: FirstWeights = field(default_factory=FirstWeights)
     joins: bool = False
     sees_keepers: bool = True
+    workplaces: Workplaces = ()
 
 
 @dataclass(slots=True)
@@ -153,6 +155,19 @@ class CheckReplica:
 class ReplicaChecked:
     event: NeedsCheck
     state: int
+
+
+@dataclass(slots=True)
+class CheckWeights:
+    """Before a snapshot: find out whether training has made them overflow."""
+
+    request: Save
+
+
+@dataclass(slots=True)
+class WeightsChecked:
+    request: Save
+    have_overflowed: bool
 
 
 @dataclass(slots=True)
@@ -349,14 +364,14 @@ ReplicaEvent = (
         | BatchReturned
     )
     | (UserCodeRan | Leaving | GradientWritten | EvaluationRan | ReplicaChecked | DigestRead | UpdateApplied)
-    | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack)
+    | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack | WeightsChecked)
 )
 ReplicaEffect = (
     Message
     | (WriteGradient | RunEvaluation | CheckReplica | ReadDigest | ApplyUpdate | StartSave | AwaitSave)
     | (CallOnVersion | CopyBatch | FreeBatch | Proceed | OpenSink | UseSlot | CloseSink | DiscardGradient)
     | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
-    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack)
+    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack | CheckWeights)
 )
 
 Effects = list[ReplicaEffect]

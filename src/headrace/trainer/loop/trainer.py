@@ -172,6 +172,7 @@ class Trainer:
         self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer, driver.goes_by = own_weights.prepare_offer, replica.goes_by
+        driver.has_overflowed, driver.workplaces = replica.has_overflowed, replica.workplaces()
         if type(replica.device) is Device:  # an accelerator's work is not timed by the host's clock
             driver.costliest = replica.costs.worst
         self._parts = parts = Parts(
@@ -210,7 +211,7 @@ class Trainer:
         if not self._team.is_captain or driver.machine.missed_the_end or named not in (0, self.id):
             return False
         # A snapshot names nobody, as when a validation has outlasted the log or the run. Its stager knows.
-        return self._link.holds_lease(driver.lease_until if named else driver.granted_until)
+        return self._link.is_still_main(self.id, driver.lease_until if named else driver.granted_until)
 
     @property
     def metrics(self) -> dict[str, float]:

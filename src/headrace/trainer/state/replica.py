@@ -25,6 +25,7 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.trainers import WeightsKind
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.monitoring.trace import Recorder
 from headrace.core.native import int8
 from headrace.core.stored.records import Decision
@@ -46,11 +47,13 @@ from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
+from headrace.trainer.state.overflow import OverflowCheck
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.tensor_copies import Form
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
 from headrace.trainer.team.tensors import local
+from headrace.trainer.workplace import workplace
 
 log = logging.getLogger(__name__)
 
@@ -99,6 +102,7 @@ class TorchReplica:
         self.costs = self._stepping.costs
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
         self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
+        self._overflow = OverflowCheck(trained, optimizer, bool(hooks))
         self._copy = self.state.new_copy()
         self._stepped_forms: list[Form] = []  # of the copy's tensors, once the optimizer has stepped
         self._is_repeating = False
@@ -146,6 +150,12 @@ class TorchReplica:
         if self.early and self.early.has_undone_a_change():
             return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         return self.digest()
+
+    def workplaces(self) -> Workplaces:
+        return (workplace(self._parameters),)
+
+    def has_overflowed(self) -> bool:
+        return self._overflow.has_overflowed()
 
     def goes_by(self, digest: int) -> bool:
         """Whether a trainer of another kind has that digest for this state. If so, this one now has too."""
@@ -353,6 +363,7 @@ class TorchReplica:
         self.state.settle()
         self.discard()
         self._settings.start()
+        self._overflow.accept()
 
     def save(self) -> Bytes | bytes:
         self.state.form.check_entries()
@@ -378,6 +389,7 @@ class TorchReplica:
                 self._settings.try_adopting()
             finally:
                 self.state.load(data, self._read, self._before_change)
+        self._overflow.accept()
         _return_freed_memory()
 
     def load_tree(self, tree: dict[str, Any]) -> None:
