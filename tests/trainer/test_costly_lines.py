@@ -95,5 +95,6 @@ def test_one_slow_version_does_not_count_and_a_mended_script_is_forgotten():
 
 def test_the_terminal_shows_the_costliest_of_all_trainers():
     cells = [{"state": "training", "costly_line": {"what": f"hook {ms}", "ms": ms}} for ms in (8.0, 31.2)]
-    seen = {"trainer_states": {}, "grid": [[*cells, {"state": "training"}]], "time_shares": {}}
+    row = [{"devices": [], **cell} for cell in (*cells, {"state": "training"})]
+    seen = {"trainer_states": {}, "grid": [row], "time_shares": {}, "shared": []}
     assert str([*terminal._trainers(seen, 80)][-1]) == "31 ms a version: hook 31.2"
