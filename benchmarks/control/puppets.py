@@ -167,6 +167,7 @@ class StagerPuppet(Receiver):
                 due_in_s=due_in_s,
                 progress=progress,
                 misses=0,
+                receipt=self._receipt,
             )
         ]
 

@@ -28,7 +28,7 @@ from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper import leader
 from headrace.keeper.flow import admission
 from headrace.producer import copier
-from headrace.protocol.log import commit_log
+from headrace.protocol.log import receipts
 from headrace.protocol.recovery import commits, donor
 from headrace.protocol.round import coordinator
 from headrace.protocol.run import membership
@@ -126,7 +126,7 @@ class Scenario:
             (coordinator, "GATHERING_S_A_STAGER", coordinator.GATHERING_S_A_STAGER * times),
             (leader, "REVIEW_GAP_S", leader.REVIEW_GAP_S * times),
             (control, "MANY_ROWS", 1 if times > 1 else control.MANY_ROWS),
-            (commit_log, "MAX_INLINE_RECEIPT_BYTES", 400),
+            (receipts, "MAX_INLINE_RECEIPT_BYTES", 400),
         ):
             stack.enter_context(patch.object(module, name, value))
         return stack

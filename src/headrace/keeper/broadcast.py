@@ -31,6 +31,7 @@ from headrace.core.messages.assignment import (
     RoundOrders,
     RunWeights,
     SampleOrders,
+    VoteTerms,
 )
 from headrace.core.messages.rows import RowSummary
 from headrace.core.monitoring.metrics import StagerMetrics
@@ -43,6 +44,7 @@ from headrace.keeper.relays import Relays
 from headrace.protocol.log.commit_log_events import BatchesArrived
 from headrace.protocol.recovery.catch_up import Donors
 from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.round.telling import adds_news, told_first
 from headrace.protocol.run.membership import DonorsNamed, Membership
 
 MAX_BACKLOG_BYTES = 1 << 20
@@ -103,7 +105,7 @@ class Broadcaster(Receiver):
         self._restore = commit_log.log_state.restore
         self._clock, self._on_metrics, self._tracer = clock, on_metrics, tracer
         self._on_statuses, self._settle_orphan = on_statuses, settle_orphan
-        self.relays = Relays(membership)
+        self.relays = Relays(membership, commit_log.log_state.relays)
         self.links: dict[int, Link] = {}  # to the relays
         self._relay_on: dict[Link, int] = {}
         self._epochs: dict[Link, int] = {}
@@ -114,6 +116,9 @@ class Broadcaster(Receiver):
         self._chosen_in = (0, 0)  # for this epoch and heartbeat
         self._layout = -1, Raw()
         self._serial = 0
+        self._last: list[Assignment] = []  # by row
+        self._told_first: dict[int, Assignment] = {}  # by row, until the next broadcast
+        self._held: list[EventBatches] | None = None  # while the leader keeps clear
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, GroupReport):
@@ -131,8 +136,18 @@ class Broadcaster(Receiver):
         elif isinstance(message, EventBatches):
             self._take_batches(message)
 
+    def hold_batches(self, held: bool) -> None:
+        if held:
+            self._held = self._held or []
+            return
+        waiting, self._held = self._held or [], None
+        for each in waiting:
+            self._take_batches(each)
+
     def _take_batches(self, message: EventBatches) -> None:
-        if message.writer in self._membership.members:
+        if self._held is not None:
+            self._held.append(message)
+        elif message.writer in self._membership.members:
             self._writer.step(BatchesArrived(message.writer, message.durable, message.event_batches))
             if message.metrics:
                 self._on_metrics(message.writer, message.metrics)
@@ -147,6 +162,18 @@ class Broadcaster(Receiver):
     def close(self) -> None:
         for link in self.links.values():
             link.close()
+
+    def tell_first(self, vote: VoteTerms) -> None:
+        """Of the commit pointer's new version. A broadcast must follow, once the books are done."""
+        decision = self._commit_log.pointer.decision
+        assert decision is not None
+        self._serial += 1
+        self._tracer.recorder.note_assignment(self._serial)
+        for g, last in enumerate(self._last):
+            link = self.links.get(last.first_relay)
+            if link and (assignment := told_first(last, self._serial, decision, vote)):
+                self._told_first[g] = assignment
+                self._send(link, assignment)
 
     def broadcast(
         self,
@@ -171,8 +198,8 @@ class Broadcaster(Receiver):
             statuses = answering = {status.stager: status for status in rounds.statuses()}
             if rounds.suspected:
                 answering = {status.stager: status for status in membership.answering(now)}
-        silent, suspected = membership.silent(now), sorted(rounds.suspected)
-        returning, relieved = rounds.returning(now), tuple(sorted(rounds.relieved))
+        silent, suspected = membership.silent(now), rounds.suspects
+        returning, relieved = rounds.returning(now) if suspected else (), tuple(sorted(rounds.relieved))
         steps_down = rounds.slow_nodes.steps_down()
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
@@ -193,6 +220,7 @@ class Broadcaster(Receiver):
         self._dismiss(self.links.keys() - membership.seen.keys())
         if self._chosen_in != (rounds.layout.epoch, membership.heartbeat) or not membership.is_large:
             self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
+        told, self._told_first, self._last = self._told_first, {}, []
         for g, group in enumerate(rounds.layout.groups):
             members = [member.id for member in group]
             chosen = self._chosen.get(g)
@@ -268,9 +296,12 @@ class Broadcaster(Receiver):
             )
             if heard:
                 membership.step(DonorsNamed(assignment.recovery), now)
+            self._last.append(assignment)
+            is_news = g not in told or adds_news(assignment, told[g])
             for relay in chosen:
                 link = self.links[relay]
-                if relay == assignment.first_relay or self._told.get(link) != assignment.heartbeat:
+                is_first = relay == assignment.first_relay
+                if (is_first and is_news) or self._told.get(link) != assignment.heartbeat:
                     self._send(link, assignment)
 
     def _has_replica(self, silent: set[int]) -> bool:

@@ -52,9 +52,11 @@ from headrace.protocol.log.commit_log_events import (
     FileSegment,
     KeepCheckpoint,
     NoteCopies,
+    NoteRelays,
     NoteRoom,
     RecordDigest,
     TermEnded,
+    VersionLanded,
 )
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
 from headrace.protocol.log.keeper_health import KeeperHealth
@@ -77,6 +79,7 @@ from headrace.protocol.recovery.schedule_events import (
     ScheduleEffect,
     ScheduleEvent,
 )
+from headrace.protocol.round.clearance import Clearance
 from headrace.protocol.round.coordinator import (
     AbandonVote,
     Coordinator,
@@ -88,6 +91,7 @@ from headrace.protocol.round.coordinator import (
     Restored,
     Review,
     SurveyDue,
+    TellFirst,
     TraceMark,
     TracePhase,
     Unpack,
@@ -129,6 +133,11 @@ log = logging.getLogger(__name__)
 TICK_S = 0.02
 REVIEW_GAP_S = 6e-5  # for each stager, since a review passes over them all
 BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 2e-4, 2e-5  # the longest callback of a sound leader: journal/control.md
+CHORE_SHARE = 1 / 6  # of that: what a long chore usually takes
+LONGEST_CLEAR_S, CLEAR_SHARE = (
+    0.3,
+    0.8,
+)  # and of the time between feeders' assignments, or they would miss one
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -204,7 +213,15 @@ class Leader:
         self._config, self._reopen, self._held_open = config, reopen, held_open
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
         self.writer = writer = LogWriter(
-            host, store, blobs, peers, contents, config.training, self._on_published, self.end
+            host,
+            store,
+            blobs,
+            peers,
+            contents,
+            config.training,
+            self._on_published,
+            self.end,
+            self._on_landed,
         )
         now = self._now()
         self.commit_log = commit_log = writer.commit_log
@@ -241,6 +258,7 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
+        self._clearance = Clearance()
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
         self._old_versions = OldVersions(host, commit_log, blobs)
@@ -364,6 +382,10 @@ class Leader:
         is_news = published is not None and published.layout.epoch != rounds.layout.epoch
         return (is_news or not self._membership.is_large) and self._step_rounds(Review(self._is_frozen))
 
+    def _on_landed(self) -> None:
+        self._step_rounds(VersionLanded())
+        self._clearance.note_decision(self._clock())
+
     def _on_decided(self) -> None:
         self._gaps.look(self._is_frozen)
         self._gaps.note_version()
@@ -376,14 +398,28 @@ class Leader:
             self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
-        self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
+        membership, admission = self._membership, self._admission
+        put_off_s = self._clearance.put_off_s(
+            CHORE_SHARE * _busy_s(len(membership.seen), admission.feeders),
+            min(LONGEST_CLEAR_S, CLEAR_SHARE * admission.every_s),
+            self._clock(),
+        )
+        self._host.after(
+            min(TICK_S, membership.heartbeat_s / 2, max(put_off_s, 1e-3) if put_off_s else TICK_S), self._tick
+        )
+        admission.children.hold(put_off_s > 0)
+        self._broadcaster.hold_batches(put_off_s > 0)
+        if not put_off_s:
+            self._do_chores()
+
+    def _do_chores(self) -> None:
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
         # A round that takes long may be stuck, which only the statuses can show.
         if now > max(self._unpacked_at, rounds.decided_at) + self._membership.heartbeat_s:
             self._unpack()
         urgent = False
-        if self._host.now() >= self._review_due_at:
+        if self._host.now() >= self._review_due_at or rounds.first_answers.are_awaited:
             self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
             urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
@@ -405,6 +441,7 @@ class Leader:
     def _on_heartbeat(self) -> None:
         self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
+        self.writer.step(NoteRelays(tuple(self._broadcaster.links)))
         self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
         self.writer.step(NoteCopies(self._keepers.copies(self._survey_keepers(), self._peers.clock())))
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
@@ -506,6 +543,8 @@ class Leader:
                 # Links and files.
                 case Broadcast():
                     announce = True
+                case TellFirst(vote):
+                    self._broadcaster.tell_first(vote)
                 case Invite(stager):
                     self._broadcaster.relays.invite(stager)
                 case RefuseJoin(answer):

@@ -23,6 +23,7 @@ from headrace.protocol.log.commit_log_events import (
     SwapDue,
     SwapLater,
     TermBegan,
+    VersionLanded,
 )
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import (
@@ -52,9 +53,10 @@ class LogWriter:
         settings: TrainingSettings,
         on_published: Callable[[], None],
         resign: Callable[[], None],
+        on_landed: Callable[[], None] = lambda: None,
     ) -> None:
         self._host, self._store, self._blobs, self._peers = host, store, blobs, peers
-        self._on_published, self._resign = on_published, resign
+        self._on_published, self._resign, self._on_landed = on_published, resign, on_landed
         self.commit_log = CommitLog(contents, settings, host.now(), peers.machine.earlier_runs(peers.pointer))
         self._waiting: dict[Change, Callable[[], None]] = {}
         self.step(TermBegan())
@@ -75,6 +77,8 @@ class LogWriter:
                         following = effect.event
                     case CompareAndSwap():
                         SwapRunner(self._host, self._store, effect, self.step)
+                    case VersionLanded():
+                        self._on_landed()
                     case ChangeDone(change):
                         self._waiting.pop(change)()
                     case Learn():

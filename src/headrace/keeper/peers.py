@@ -13,6 +13,7 @@ from headrace.protocol.log.peers import (
     CopiesWanted,
     CountCopies,
     HeartbeatHeard,
+    HungUp,
     NoteWritten,
     Peers,
     PeersEvent,
@@ -97,6 +98,8 @@ class PeerLinks(Receiver):
 
     def on_down(self, link: Link) -> None:
         self._links = {peer: other for peer, other in self._links.items() if other is not link}
+        for peer in [peer for peer, other in self._heard_on.items() if other is link]:
+            self.step(HungUp(peer))
 
     def step(self, event: PeersEvent) -> None:
         for effect in self.machine.step(event, self.clock()):

@@ -11,7 +11,7 @@ its samples, so its silence must be its own, and not the fault of the way by whi
 A group has at most `MOST_ANSWERING + MOST_ON_TRIAL` links, so the leader's grow with the number of groups.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
 from headrace.core.messages import Status
@@ -33,9 +33,9 @@ class _Relay:
 
 
 class Relays:
-    def __init__(self, membership: Membership) -> None:
-        """`membership` is only read."""
-        self._membership = membership
+    def __init__(self, membership: Membership, former: Iterable[int] = ()) -> None:
+        """`membership` is only read. The `former` leader's relays may still have links to their rows."""
+        self._membership, self._former = membership, set(former)
         self._linked: dict[int, _Relay] = {}
         self._called_at: dict[int, float] = {}
         self._invited: set[int] = set()
@@ -83,7 +83,7 @@ class Relays:
         answering.sort(key=lambda relay: (self._unheard(relay), relay in slow))
         if len(answering) < RELAYS:
             spares = [m for m in row if m not in silent and self._may_call(m, now)]
-            spares.sort(key=lambda m: (burden(m), self._last_called(m)))
+            spares.sort(key=lambda m: (burden(m), self._last_called(m), m not in self._former))
             answering += spares[: RELAYS - len(answering)]
 
         mute = sorted((m for m in linked if m in silent), key=self._last_called)

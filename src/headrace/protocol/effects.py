@@ -63,9 +63,9 @@ class RecordState:
 
 @dataclass(slots=True)
 class FileReceipts:
-    """These partial sums will probably be decided, so their receipts can go to disk during the sum."""
+    """The next version will probably have these receipts, so they can go to disk before it is proposed."""
 
-    partials: list[PartialSum]
+    by_partial: dict[int, bytes]
 
 
 @dataclass(slots=True)

@@ -84,7 +84,7 @@ class Invariants:
         self._segments: dict[FileRef, bytes] = {}  # synced, and not yet named
         self._noted: dict[int, int] = {}  # by keeper: the latest commit that the pointer on its disk names
         self._dead: dict[int, float] = {}  # by process: when the pointer first named its death
-        self._receipts: set[int] = set()  # partial sums whose receipts are in a segment
+        self._receipts: dict[int, bytes] = {}  # by partial sum: the last in a segment, since any version
         # Leaders and stagers.
         self._leaders: dict[int, Process] = {}  # by term
         self._heartbeats: defaultdict[int, dict[int, float]] = defaultdict(dict)  # by term: when each went
@@ -264,6 +264,7 @@ class Invariants:
                 self._receipts.update(entry.by_partial)
             elif isinstance(entry, Version):
                 self._require_alive(entry)  # in the ledger's order too
+                self._receipts = {}
 
     def _on_commit(self, old: CommitPointer, new: CommitPointer) -> None:
         require("C4", new.commit and new.decision, "a commit was forgotten")
@@ -309,7 +310,8 @@ class Invariants:
         weight = sum(contribution.samples for contribution in partial.contributions)
         whole = partial.id not in self._withdrawn and self._weights.get(partial.id, weight) == weight
         require("I6", whole, "a partial sum counts that is not the one that was scattered")
-        require("I15", partial.receipt or partial.id in self._receipts, "a version has no receipts")
+        receipt = partial.receipt or self._receipts.get(partial.id)
+        require("I15", sealed and receipt == sealed.receipt, "a version lacks a receipt that was sealed")
         for contribution in partial.contributions:
             key = contribution.trainer, contribution.number
             require("I5", key not in self._fates, "a gradient counts twice, or after it was called missed")

@@ -17,6 +17,7 @@ from headrace.core.messages import (
     Hello,
     Message,
     NewLayout,
+    RelayResting,
     StagerJoin,
     StagerPulse,
     Status,
@@ -44,10 +45,20 @@ class GroupRelay(Receiver):
     nothing and stores nothing that matters. The first carries every assignment and status. The spare carries
     one of each a heartbeat, so when the first pauses the group slows to the heartbeat until the leader
     exchanges them.
+
+    There is one for each call from a leader. Its links to its mates outlive it for a while, since the next
+    leader is likely to call the same stager, and new links would stand behind the slices.
     """
 
-    def __init__(self, view: View, keeper: Link, obey: Callable[[Assignment, Layout], None]) -> None:
-        self._view, self.keeper, self._obey = view, keeper, obey
+    def __init__(
+        self,
+        view: View,
+        keeper: Link,
+        obey: Callable[[Assignment, Layout], None],
+        former: Callable[[int], "GroupRelay | None"],
+    ) -> None:
+        """`former` gives a closed relay whose links one of that term may have, if there is any."""
+        self._view, self.keeper, self._obey, self._former = view, keeper, obey, former
         self.assignment: Assignment | None = None
         self.closed = False
         self._layout = Layout()
@@ -81,8 +92,14 @@ class GroupRelay(Receiver):
         self._links = {mate: other for mate, other in self._links.items() if other is not link}
 
     def close(self) -> None:
-        self.closed = True
-        self.keeper.close()
+        if not self.closed:
+            self.closed = True
+            self.keeper.close()
+            for link in self._links.values():
+                link.send(RelayResting())
+
+    def hang_up(self) -> None:
+        """On its mates, once it is closed and has no successor."""
         for link in self._links.values():
             link.finish()
 
@@ -171,15 +188,23 @@ class GroupRelay(Receiver):
         group = next((group for group in layout.groups if any(member.id == me for member in group)), ())
         self._row = [member.id for member in group]
         self._layout, self._mates = layout, {member.id: member for member in group if member.id != me}
+        self._drop_former_mates()
+        self._latest = {mate: status for mate, status in self._latest.items() if mate in self._mates}
+        self._dialled_at, self._packer, self.pulses = {}, RowPacker(), PulseWatch()
+
+    def _drop_former_mates(self) -> None:
         for mate in [mate for mate in self._links if mate not in self._mates]:
             link = self._links.pop(mate)
             self._epochs.pop(link, None)
             link.close()
-        self._latest = {mate: status for mate, status in self._latest.items() if mate in self._mates}
-        self._dialled_at, self._packer, self.pulses = {}, RowPacker(), PulseWatch()
 
     def _pass_down(self, assignment: Assignment) -> None:
         before, self.assignment = self.assignment, assignment
+        if before is None and (former := self._former(assignment.term)):
+            self._links, self._epochs = former._links, former._epochs
+            for kept in self._links.values():
+                kept.receiver = self
+            self._drop_former_mates()
         for mate in self._concerned(before, assignment):
             member = self._mates[mate]
             link = self._links.get(mate) or self._dial(member)
@@ -243,6 +268,9 @@ class Uplink(Receiver):
         """`on_end` is told whether the stager was expelled, or else found the run closed."""
         self._view, self._member, self._on_assignment, self._on_end = view, member, on_assignment, on_end
         self._relays: list[GroupRelay] = []  # our own duty as a relay, for each keeper that has dialled us
+        self._former: GroupRelay | None = None  # the last of those to have closed, while it keeps its links
+        self._former_at = (0, 0)  # the term and heartbeat when it did
+        self._resting: set[Link] = set()  # to relays that have lost their leader
         self._layouts: dict[Link, Layout | None] = {}  # the last from each relay, if it has us in it
         self._used_at: dict[Link, float] = {}
         self._senders: dict[Link, int] = {}
@@ -260,9 +288,34 @@ class Uplink(Receiver):
 
     def accept_keeper(self, link: Link) -> None:
         relay: GroupRelay = GroupRelay(
-            self._view, link, lambda assignment, layout: self._obey(relay, assignment, layout)
+            self._view,
+            link,
+            lambda assignment, layout: self._obey(relay, assignment, layout),
+            self._take_former,
         )
         self._relays.append(relay)
+
+    def _take_former(self, term: int) -> GroupRelay | None:
+        self._retire_relays(term)
+        former, self._former = self._former, None
+        return former
+
+    def _retire_relays(self, term: int) -> None:
+        """Those that have lost their leader, or whose leader is of an earlier term."""
+        for relay in self._relays:
+            if relay.assignment and relay.assignment.term < term:
+                relay.close()
+            if relay.closed:
+                self._lose_way(relay)
+            if relay.closed and relay.assignment:
+                self._drop_former()
+                self._former, self._former_at = relay, self._answered
+        self._relays = [relay for relay in self._relays if not relay.closed]
+
+    def _drop_former(self) -> None:
+        if self._former:
+            self._former.hang_up()
+        self._former = None
 
     def accept_relay(self, link: Link, sender: int) -> None:
         link.receiver, self._senders[link] = self, sender
@@ -282,7 +335,8 @@ class Uplink(Receiver):
             # An answer tells the leader that its relay reaches us, so one whose assignments have stopped
             # gets none. The leader would otherwise take the relay that we do hear for one too many.
             oldest = status.heartbeat - MOST_MISSED_HEARTBEATS
-            links = [link for link in self._layouts if self._heartbeats.get(link, oldest) >= oldest]
+            awake = (link for link in self._layouts if link not in self._resting)
+            links = [link for link in awake if self._heartbeats.get(link, oldest) >= oldest]
             relays = self._relays
         self._answered = status.term, status.heartbeat
         for link in links:
@@ -321,12 +375,10 @@ class Uplink(Receiver):
     def tick(self, has_trainers: bool, holds: int) -> None:
         view, now = self._view, self._view.clock()
         term = view.assignment.term if view.assignment else 0
-        for relay in self._relays:
-            if relay.assignment and relay.assignment.term < term:
-                relay.close()
-            if relay.closed:
-                self._lose_way(relay)
-        self._relays = [relay for relay in self._relays if not relay.closed]
+        self._retire_relays(term)
+        # A leader has had the time to call, and does without us.
+        if self._answered > max(self._former_at, (term, MOST_MISSED_HEARTBEATS)):
+            self._drop_former()
         stale = [link for link, at in self._used_at.items() if now - at > STALE_LINK_S]
         for link in stale + [link for link, at in self._joins.items() if now - at > JOIN_TIMEOUT_S]:
             link.close()
@@ -348,7 +400,12 @@ class Uplink(Receiver):
                 self._layouts[link] = layout if placed else None
             case Assignment() if (known := self._layouts.get(link)) and message.epoch == known.epoch:
                 self._used_at[link], self._heartbeats[link] = self._view.clock(), message.heartbeat
+                self._resting.discard(link)
                 self._obey(link, message, known)
+            case RelayResting() if link in self._layouts:
+                self._resting.add(link)
+                self._heartbeats.pop(link, None)
+                self._lose_way(link)
             case Expelled(stager) if link in self._joins and stager == self._view.me:
                 self._on_end(True)
             case Dismiss() if link in self._joins:
@@ -357,6 +414,7 @@ class Uplink(Receiver):
     def on_down(self, link: Link) -> None:
         for table in (self._layouts, self._used_at, self._senders, self._heartbeats, self._joins):
             table.pop(link, None)
+        self._resting.discard(link)
         self._lose_way(link)
 
     def _lose_way(self, way: Link | GroupRelay) -> None:

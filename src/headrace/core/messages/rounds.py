@@ -29,6 +29,10 @@ class NewLayout(Message):
     layout: Layout
 
 
+class RelayResting(Message):
+    """A relay has lost its leader, so send it nothing until its next assignment comes on this link."""
+
+
 class EventBatches(Message):
     writer: int
     durable: int

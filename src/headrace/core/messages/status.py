@@ -74,6 +74,7 @@ class Announcement(Struct, array_like=True, gc=False):
     misses: Natural  # the most gradients in a row that any of them has had left out
     nbytes: Natural = 0  # of the largest of their batches
     slip_s: Amount = 0.0  # how much later than they were due all of them are now expected: see strikes.py
+    receipt: bytes = b""  # the one that it is likely to have, or empty if that cannot be told
 
 
 class GradientStatus(Struct, array_like=True, gc=False):

@@ -49,6 +49,7 @@ class Children(Receiver):
         self._routes: dict[int, tuple[Link, float]] = {}  # for each feeder below: which way, and since when
         self._last: FeederAssignment | None = None
         self._turn = 0
+        self._is_held = False
         # Time advances by at most two heartbeats a broadcast, so a parent that was paused accuses nobody.
         self._awake_s, self._broadcast_at = 0.0, host.now()
 
@@ -95,8 +96,16 @@ class Children(Receiver):
             if link.backlog < MAX_BACKLOG_BYTES:
                 self._send(link, assignment, event_batches)
 
+    def hold(self, held: bool) -> None:
+        """While held, reports wait in their links. Do so only briefly, as that time counts as silence."""
+        if held or self._is_held:
+            for link in (*self._children, *self._silent):
+                link.hold(held)
+        self._is_held = held
+
     def drop_all(self) -> None:
         """Hang up on every child, after delivering what it has been sent."""
+        self.hold(False)
         for link in self._children:
             link.finish()
         self._hang_up_on_the_silent(Redirect(""))

@@ -7,7 +7,7 @@ holds. A segment is *published* once two keepers have written the new commit poi
 that it can be found even when etcd is down.
 
 A version must never exist without its receipts (I15). Small ones go with it. Large ones go ahead in a
-segment, while the gradients are being summed, and the version waits for that segment to be named.
+segment (receipts.py), and the version waits for that segment to be named.
 
 This machine alone changes the log state (log_state.py). The leader's other machines read it, and ask for
 changes through effects that are events here.
@@ -37,7 +37,6 @@ from headrace.core.stored.records import (
     EventBatch,
     FileRef,
     KeptCheckpoint,
-    PartialSum,
     Phase,
     PhaseChange,
     Receipts,
@@ -71,6 +70,7 @@ from headrace.protocol.log.commit_log_events import (
     NoteCopies,
     NoteLeaving,
     NoteLostNode,
+    NoteRelays,
     NoteRoom,
     NoteTrainingOn,
     Published,
@@ -85,9 +85,11 @@ from headrace.protocol.log.commit_log_events import (
     SwapLater,
     TermBegan,
     TermEnded,
+    VersionLanded,
 )
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.log.peers import Learn, PointerCopied
+from headrace.protocol.log.receipts import FiledReceipts
 from headrace.protocol.log.swap import (
     POINTER_KEY,
     CompareAndSwap,
@@ -100,7 +102,6 @@ from headrace.protocol.log.swap import (
 from headrace.protocol.run.rank_order import RankOrder
 
 VERSION_PREFIX = "version/"
-MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
 MOST_CALLED_OFF = 16
 MAX_UNARCHIVED_VERSIONS = 256
 MAX_STATES = 1 << 16
@@ -171,9 +172,8 @@ class CommitLog:
         self._packed_log_state: dict[str, bytes] = {}  # as the last segment left it in etcd
         self._stored = self.log_state.segments  # the last segment whose swap is queued, or done
         # The next version.
-        self._receipts_filed: set[int] = set()  # by partial sum
-        self._receipts_in = 0  # the segment that takes the last of them
-        self._held_back: Decide | None = None  # until that segment is stored
+        self._receipts = FiledReceipts()
+        self._held_back: Decide | None = None  # until their segment is stored
         self._proposed: Version | None = None  # as it is stored, without any receipts that went ahead
         # Swaps.
         self._queued: list[Change | _Filing] = []
@@ -251,6 +251,8 @@ class CommitLog:
                 is_news, notices = self.history.note_rooms(rooms, now), self.history.take_notices()
                 self._history_in = log_state.segments + 1 if is_news else self._history_in
                 return [*notices, *(self._file_segment(wall) if is_news else [])]
+            case NoteRelays(relays):
+                log_state.relays = relays
             case NoteCopies(copies):
                 self._copies = copies
             case KeepCheckpoint(version):
@@ -285,8 +287,8 @@ class CommitLog:
             case RecordDigest() | NameArchive() | Confirm():
                 self._queued.append(event)
                 return self._swap(now)
-            case FileReceipts(partials):
-                return self._file_receipts(partials, wall)
+            case FileReceipts(receipts) if not self._proposed:  # or they could replace the version's own
+                return self._file_receipts(receipts, wall)
             case FileSegment():
                 return self._file_segment(wall)
             case FileIfAsked() if self._asked_to_file:
@@ -326,6 +328,7 @@ class CommitLog:
         for named in scores_in(entry):
             self.history.note_named_score(*named, is_followers=isinstance(entry, Scored))
         if isinstance(entry, Version):
+            self._receipts = FiledReceipts()  # the ledger forgets them here too
             self.history.note_version(entry.decision)
             self._fresh.append(sum(partial.fresh - partial.carried for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
@@ -394,21 +397,16 @@ class CommitLog:
 
     # Versions.
 
-    def _file_receipts(self, partials: list[PartialSum], wall: float) -> list[LogEffect]:
-        if _receipts_fit_in_etcd(partials):
+    def _file_receipts(self, receipts: dict[int, bytes], wall: float) -> list[LogEffect]:
+        if not (new := self._receipts.take(receipts, self.log_state.segments + 1)):
             return []
-        if not (new := {p.id: p.receipt for p in partials if p.id not in self._receipts_filed}):
-            return []
-        self._receipts_filed.update(new)
-        self._receipts_in = self.log_state.segments + 1
         self._append(Receipts(new))
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
         version = change.version
-        effects = self._file_receipts(version.partials, wall)
-        if not _receipts_fit_in_etcd(version.partials):
-            version = replace(version, partials=[replace(each, receipt=b"") for each in version.partials])
+        effects = self._file_receipts({each.id: each.receipt for each in version.partials}, wall)
+        version = replace(version, partials=self._receipts.left_out_of(version.partials))
         self.timing.note_proposal(now)
         self._held_back, self._proposed = change, version
         return effects + self._swap(now)
@@ -417,7 +415,7 @@ class CommitLog:
         assert self._proposed is not None
         self.timing.note_decision(now)
         self._append(self._proposed)
-        self._proposed, self._receipts_filed = None, set()
+        self._proposed = None
         self._unarchived += 1
         return self._file_segment(wall) if self._unarchived == MAX_UNARCHIVED_VERSIONS // 4 else []
 
@@ -426,7 +424,7 @@ class CommitLog:
     def _swap(self, now: float) -> list[LogEffect]:
         if (
             (decide := self._held_back)
-            and self._stored >= self._receipts_in  # I15: a version never exists without its receipts
+            and self._stored >= self._receipts.last_in  # I15: a version never exists without its receipts
         ):
             self._queued.append(decide)
             # I5: a version comes first in its swap, or another change's completion would announce it before
@@ -473,7 +471,8 @@ class CommitLog:
         self.phase, self.pointer, self._revision = SwapPhase.COMPLETING, self._next_pointer, revision
         self.swapped_at = now
         self.timing.note_swap(now - self._swap_began_at)
-        return [Learn(self.pointer), Then(CompleteChange())]
+        landed = [VersionLanded()] if isinstance(self._in_swap[0], Decide) else []
+        return [*landed, Learn(self.pointer), Then(CompleteChange())]
 
     def _complete_change(self, now: float, wall: float) -> list[LogEffect]:
         """No swap starts meanwhile, so all the changes that these lead to share the next one."""
@@ -495,10 +494,6 @@ class CommitLog:
             pointer = replace(self.published.pointer, archive=change.archive)
             self.published = _with_pointer(self.published, pointer)
         return [*effects, ChangeDone(change), Then(CompleteChange())]
-
-
-def _receipts_fit_in_etcd(partials: list[PartialSum]) -> bool:
-    return sum(len(partial.receipt) for partial in partials) <= MAX_INLINE_RECEIPT_BYTES
 
 
 def _version_key(version: Version) -> str:

@@ -117,6 +117,13 @@ class NoteCopies:
 
 
 @dataclass(slots=True)
+class NoteRelays:
+    """For the next leader, which calls these first."""
+
+    relays: tuple[int, ...]
+
+
+@dataclass(slots=True)
 class CallOff:
     """Stagers then dismiss that retrain's trainers, unless it has landed."""
 
@@ -135,6 +142,7 @@ Write = (
     | NoteLostNode
     | NoteRoom
     | NoteCopies
+    | NoteRelays
     | KeepCheckpoint
     | KeepForScorer
     | SetKeepRate
@@ -249,6 +257,11 @@ class SwapLater:
 
 
 @dataclass(slots=True)
+class VersionLanded:
+    """The commit pointer has a new version. The log state does not, until its `ChangeDone`."""
+
+
+@dataclass(slots=True)
 class ChangeDone:
     change: Change
 
@@ -265,5 +278,5 @@ class Resign:
 
 LogEffect = (
     StoreSegment | CompareAndSwap | Learn | AwaitCopies | SwapLater | ChangeDone | Published | Resign
-    | Notice | Then[LogEvent]
+    | VersionLanded | Notice | Then[LogEvent]
 )  # fmt: skip

@@ -206,6 +206,7 @@ class LogState(Struct):
     training_on_s: float = 0.0  # in which those were made
     left_with: int = -1  # the latest version with which a trainer chose to leave, while training on was owed
     grades: Grades = field(default_factory=Grades)
+    relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
 
     @property
     def closed(self) -> bool:

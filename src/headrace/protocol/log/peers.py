@@ -46,6 +46,13 @@ class HeartbeatHeard:
 
 
 @dataclass(slots=True)
+class HungUp:
+    """The link on which this keeper's heartbeats came has gone down."""
+
+    keeper: int
+
+
+@dataclass(slots=True)
 class Learn:
     """This commit pointer has been read from etcd, or swapped into it."""
 
@@ -99,7 +106,7 @@ class NoteWritten:
 
 PeersEvent = (
     PeersTicked | HeartbeatHeard | Learn | Testified | Advertise | CopiesWanted | CountCopies | NoteWritten
-    | RoomMeasured
+    | RoomMeasured | HungUp
 )  # fmt: skip
 
 
@@ -169,6 +176,7 @@ class Peers:
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
         self.leaders_serial = 0  # of the commit pointer in that heartbeat
         self.leader_is_deaf = False
+        self.hung_up: set[int] = set()  # the keepers that have, since their last heartbeat
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
         self._stumbles = Stumbles()
@@ -298,6 +306,9 @@ class Peers:
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()
+            case HungUp(keeper):
+                self.hung_up.add(keeper)
+                return []
             case Learn(pointer):
                 return self._learn(pointer, confirmed=True)
             case Testified(testimony):
@@ -333,6 +344,7 @@ class Peers:
             sent_late_s = heartbeat.sent_at - last.sent_at - max(HEARTBEAT_S, worked_s)
             self._stumbles.note(heartbeat.keeper, sent_late_s, delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
+        self.hung_up.discard(heartbeat.keeper)
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []
         if heartbeat.pointer.serial >= self.pointer.serial:

@@ -27,10 +27,11 @@ from headrace.core.settings.config import Config
 from headrace.core.stored.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
-from headrace.protocol.log.commit_log_events import RecordDigest
+from headrace.protocol.log.commit_log_events import RecordDigest, VersionLanded
 from headrace.protocol.round.annotation import annotate
 from headrace.protocol.round.checkers import Checkers
 from headrace.protocol.round.disputes import Disputes
+from headrace.protocol.round.first_answers import FirstAnswers
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -48,8 +49,6 @@ from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
-# A new leader waits up to this long for every stager, or it would make a version of the first few to answer.
-FIRST_ANSWERS_S = 0.25
 GATHERING_S_A_STAGER = 2e-5
 
 
@@ -114,12 +113,12 @@ class Resurvey:
 @dataclass(slots=True)
 class ReceiptsDue:
     attempt: int
-    partials: list[PartialSum]
+    filing: FileReceipts
 
 
 CoordinatorEvent = (
     Reported | Review | SurveyDue | OrphanReported | RecordState | ProposeRestore | VersionDecided
-    | Reroute | Resurvey | ReceiptsDue | AbandonVote | PackedRow | Unpack
+    | Reroute | Resurvey | ReceiptsDue | AbandonVote | PackedRow | Unpack | VersionLanded
 )  # fmt: skip
 
 
@@ -131,6 +130,13 @@ class OrphanSettled:
     """Answers `OrphanReported`, unless it is too soon to say."""
 
     version: int  # the one that the gradient is in, 0 if it never will be in any, or FORGOTTEN
+
+
+@dataclass(slots=True)
+class TellFirst:
+    """Tell the rows of the version that has just landed, before anything else: see telling.py."""
+
+    vote: VoteTerms
 
 
 @dataclass(slots=True)
@@ -154,7 +160,8 @@ class TraceMark:
 
 CoordinatorEffect = (
     Wake | Broadcast | Propose | RecordDigest | FileReceipts | AdoptLayout | OrphanSettled | Restored
-    | StatusesHeard | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
+    | TellFirst | StatusesHeard | TracePhase | TraceMark | Notice
+    | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
 )  # fmt: skip
 
 
@@ -177,7 +184,8 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = self._judge_at = self._leads_since = now
+        self.decided_at = self._judge_at = now
+        self.first_answers = FirstAnswers(now)
         self.times = RoundTimes(now)
         self._quarantine = Quarantine(random)
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
@@ -206,7 +214,15 @@ class Coordinator:
 
     @property
     def terms(self) -> VoteTerms:
-        return replace(self.disputes.added_to(self.vote.terms), unchecked=self.checkers.unchecked)
+        return self._terms_of(self.vote)
+
+    def _terms_of(self, vote: Vote) -> VoteTerms:
+        return replace(self.disputes.added_to(vote.terms), unchecked=self.checkers.unchecked)
+
+    @property
+    def suspects(self) -> list[int]:
+        """As stagers are told them."""
+        return [] if self.first_answers.are_awaited else sorted(self.suspected)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -285,19 +301,22 @@ class Coordinator:
             case Reroute():
                 return self._reroute(now)
             case Resurvey(frozen):
-                return self._survey(frozen, now)
+                return self._count_first_answers(now) + self._survey(frozen, now)
             case OrphanReported(trainer, gradient, base):
                 return self._settle_orphan(trainer, gradient, base, now)
             case RecordState():
                 return self._record_state(now)
-            case ReceiptsDue(attempt, partials):
+            case ReceiptsDue(attempt, filing):
                 planned = self.round.planned
-                return [FileReceipts(partials)] if planned and planned.attempt == attempt else []
+                return [filing] if planned and planned.attempt == attempt else []
             case AbandonVote():
                 self.vote.is_abandoned = True
                 return [Broadcast()]
             case ProposeRestore():
                 return self._propose_restore(now)
+            case VersionLanded():
+                vote = self._terms_of(Vote(self.version, self._turnout))
+                return [TraceMark("swapped", base=self.version - 1), TellFirst(vote)]
             case VersionDecided():
                 return self._on_decided(now)
 
@@ -335,11 +354,12 @@ class Coordinator:
                         effects.append(Wake(at))
                 case RecordState():
                     effects += self._record_state(now)
-                case FileReceipts(partials):
+                case FileReceipts():
                     # After the assignments have gone out, so that the disks and the sum work side by side.
                     assert self.round.planned is not None
-                    self.slow_nodes.note_close(now)
-                    effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
+                    if self.round.phase is not RoundPhase.COLLECTING:
+                        self.slow_nodes.note_close(now)
+                    effects.append(Soon(ReceiptsDue(self.round.planned.attempt, effect)))
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
                     self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
@@ -358,8 +378,7 @@ class Coordinator:
         if self.disputes.upheld:  # I3: nothing more is built on a version whose dispute is upheld
             return []
         is_congested = commit_log.congested and self.round.phase is not RoundPhase.SUMMING
-        is_new_leader = now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S)
-        if self.deciding or self.routes is None or is_congested or (is_new_leader and self.suspected):
+        if self.deciding or self.routes is None or is_congested or self.first_answers.are_awaited:
             return []
         if commit_log.is_starting_afresh:  # I1: no round takes the number that a new model is taking
             return []
@@ -446,7 +465,14 @@ class Coordinator:
             if layout := self._newer_layout():
                 return [*effects, AdoptLayout(layout), Then(Reroute()), Then(Resurvey(frozen))]
             effects += self._reroute(now)
-        return effects + self._survey(frozen, now)
+        return effects + self._count_first_answers(now) + self._survey(frozen, now)
+
+    def _count_first_answers(self, now: float) -> list[CoordinatorEffect]:
+        if not self.first_answers.are_awaited:
+            return []
+        membership = self._membership
+        self.first_answers.review(len(self.suspected), len(membership.seen), membership.patience_s, now)
+        return [Broadcast()] if self.suspects else []
 
     def _check_plan(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
         membership, why = self._membership, "a stager or a link failed"
@@ -531,7 +557,8 @@ class Coordinator:
             self._rows = Rows(layout, self._status_of)
         has_grid = self.layout.model and self.layout.groups
         self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
-        return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]
+        effects = self._step_round(PlanFailed(), now, "the routes changed")
+        return [*effects, Broadcast()] if layout or not self.first_answers.are_awaited else effects
 
     # From one version to the next.
 
@@ -550,8 +577,8 @@ class Coordinator:
         self.decided_at = now
         self.slow_nodes.note_left_out(self.suspected, len(self._membership.seen), self._membership.patience_s)
         self._open()
-        effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
-        effects += [TracePhase(self.round.phase.name), *(self._judge_speeds(now) if is_due else ())]
+        effects: list[CoordinatorEffect] = [TracePhase(self.round.phase.name)]
+        effects += self._judge_speeds(now) if is_due else ()
         if layout := self._newer_layout():
             effects += [AdoptLayout(layout), Then(Reroute())]
         else:

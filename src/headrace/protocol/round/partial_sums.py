@@ -9,6 +9,7 @@ announced to the leader before any of it exists, so that the plan is there when 
     SEALED      every member has submitted; it stays as it is until the round is decided (I7)
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -161,7 +162,10 @@ class PartialSums:
         draft = self._drafts.get(trainer)
         return draft is not None and draft.samples == samples and draft.written.covers(0, elements)
 
-    def announcements(self, now: float, elements: int) -> list[Announcement]:
+    def announcements(
+        self, now: float, elements: int, receipt_of: Callable[[tuple[int, ...]], bytes] = lambda _: b""
+    ) -> list[Announcement]:
+        """`receipt_of` gives the one that a partial sum of those trainers is likely to have."""
         return [
             Announcement(
                 partial.id,
@@ -173,6 +177,7 @@ class PartialSums:
                 misses=max(draft.opened.misses for draft in partial.members),
                 nbytes=max(draft.opened.nbytes for draft in partial.members),
                 slip_s=_slip_s(partial.members, now),
+                receipt=receipt_of(tuple(draft.opened.trainer for draft in partial.members)),
             )
             for partial in self._partials
         ]

@@ -192,6 +192,7 @@ class Round:
         effects: list[RoundEffect] = [Wake(close_at)] if may_close else []
         if is_worth_a_plan:
             effects += self._plan(survey, candidates, wanted, now)
+            effects.append(FileReceipts(candidates.receipts_of(wanted)))
         return effects
 
     def _close(
@@ -212,7 +213,7 @@ class Round:
         self.phase = RoundPhase.SUMMING  # from here on the plan names only sealed partial sums (I7)
         self._closed_at = min(self._closed_at, now)
         self._waiting.note_close(now)
-        return [*effects, FileReceipts([candidates.sealed[partial] for partial in self.planned.partials])]
+        return [*effects, FileReceipts(candidates.receipts_of(self.planned.partials))]
 
     def _plan(
         self, survey: Surveyed, candidates: Candidates, wanted: set[int], now: float

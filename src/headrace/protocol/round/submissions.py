@@ -14,7 +14,7 @@ from itertools import chain
 
 from headrace.core.messages import Announcement, Gradient
 from headrace.core.monitoring.measures import pool
-from headrace.core.stored.records import Contribution, PartialSum, TrainerEvent, pack_spans
+from headrace.core.stored.records import Contribution, PartialSum, TrainerEvent
 from headrace.protocol.effects import Report, Seal, Stream, Wake, Withdraw
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import (
@@ -29,6 +29,7 @@ from headrace.protocol.replica.session_events import (
     StatusChanged,
 )
 from headrace.protocol.round import partial_sums as sums
+from headrace.protocol.round.forecasts import Forecasts, recorded_parts
 
 
 @dataclass(slots=True)
@@ -85,6 +86,7 @@ class Submissions:
         self._due_at: dict[int, float] = {}  # by trainer: when its draft is expected to be submitted
         self._waiting: dict[int, _Submitted] = {}  # by trainer
         self._sealed: dict[int, tuple[PartialSum, list[_Submitted]]] = {}  # by id
+        self._forecasts = Forecasts()
         self._streaming = 0  # the last partial sum of which slices have left
         self.lateness = 0, 0.0  # see Status
 
@@ -98,7 +100,9 @@ class Submissions:
         return len(self._waiting)
 
     def announcements(self, run: RunFacts, now: float) -> list[Announcement]:
-        return self._sums.announcements(now, run.model.elements) if run.model else []
+        return (
+            self._sums.announcements(now, run.model.elements, self._forecasts.announce) if run.model else []
+        )
 
     def has_sealed(self, session: TrainerSession) -> bool:
         return any(each.session is session for _, members in self._sealed.values() for each in members)
@@ -132,6 +136,7 @@ class Submissions:
             return []
         if begun.usual_s:
             self._due_at[trainer] = now + begun.usual_s
+        self._forecasts.expect(trainer, next(iter(session.supply.batches.values()), None))
         misses, nbytes = session.speed.misses, session.supply.next_bytes
         opened = sums.DraftOpened(
             trainer, lent.begin.state, lent.slot, begun.usual_s, misses, lent.others_expected, nbytes
@@ -183,6 +188,7 @@ class Submissions:
         ]
         effects += [each.judge(applied=False) for each in self._waiting.values()]
         self._waiting, self._sealed, self._base = {}, {}, run.version
+        self._forecasts.end_round()
         return effects + self._step_sums(sums.RoundEnded(), run, now)
 
     def _obey_cutoff(self, run: RunFacts, now: float) -> Effects:
@@ -224,8 +230,7 @@ class Submissions:
 
     def _seal(self, seal: Seal, me: int) -> None:
         members = [self._waiting.pop(trainer) for trainer in seal.trainers]
-        fresh = [part for each in members for part in each.batch.parts if part.fresh]
-        carried = [part for each in members for part in each.batch.parts if part.is_carried]
+        fresh, carried = recorded_parts(each.batch for each in members)
         recorded = fresh + carried
         partial = PartialSum(
             seal.partial,
@@ -234,7 +239,7 @@ class Submissions:
             [each.as_contribution() for each in members],
             fresh=sum(len(part.span) for part in recorded),
             fresh_bytes=sum(stop - start for part in recorded for start, stop in part.extents),
-            receipt=pack_spans([part.span for part in recorded]),
+            receipt=self._forecasts.seal(tuple(seal.trainers), [part.span for part in recorded]),
             redone=sum(len(part.span) for part in recorded if part.is_redone),
             carried=sum(len(part.span) for part in carried),
             carried_spans=len(carried),

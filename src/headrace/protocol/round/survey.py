@@ -46,6 +46,11 @@ class Candidates:
         self.trainers += other.trainers
         self.has_offers |= other.has_offers
 
+    def receipts_of(self, partials: Iterable[int]) -> dict[int, bytes]:
+        """For one that is still open, what its stager expects, if anything."""
+        offers = self.open | self.sealed
+        return {p: each.receipt for p in partials if (each := offers.get(p)) and each.receipt}
+
     def trainers_in(self, partials: Iterable[int]) -> int:
         sealed = self.sealed
         return sum(len(sealed[p].contributions) if p in sealed else self.open[p].trainers for p in partials)
