@@ -25,7 +25,7 @@ from headrace.core.messages import (
 )
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
-from headrace.stager.row_reports import RowPacker
+from headrace.stager.row_reports import RowPacker, is_spare_copy
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -120,10 +120,11 @@ class GroupRelay(Receiver):
         self._latest[message.stager] = self._unsent[message.stager] = message
         if assignment.first_relay != self._view.me:
             delay_s = assignment.heartbeat_s / 4
+        elif before and self._is_urgent(before, message, assignment):
+            delay_s = 0
         else:
-            delay_s = (
-                0 if before and self._is_urgent(before, message, assignment) else assignment.heartbeat_s / 16
-            )
+            is_spare = before and self._packs and is_spare_copy(before, message, self._latest.values())
+            delay_s = assignment.heartbeat_s / (4 if is_spare else 16)
         self._flush_within(delay_s)
 
     def _flush_within(self, delay_s: float) -> None:

@@ -22,6 +22,20 @@ from headrace.core.messages.rows import PackedRow, RowSummary
 WITNESSES = 2
 
 
+def is_spare_copy(before: Status, status: Status, row: Iterable[Status]) -> bool:
+    """Whether it only says that one more member has a result which a mate with a replica has already.
+
+    All of a row say so just as the leader decides, and their report would stand in its way.
+    """
+    update = status.sums.update
+    return (
+        update != 0
+        and (status.heartbeat, status.node, status.gradients, status.catch_up)
+        == (before.heartbeat, before.node, before.gradients, before.catch_up)
+        and any(other.sums.update == update and other.node.replicas and other is not status for other in row)
+    )
+
+
 class RowPacker:
     """There is one for each link to the leader, and each layout."""
 

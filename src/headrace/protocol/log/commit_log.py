@@ -321,6 +321,8 @@ class CommitLog:
         self.log_state.enter(entry)
         if isinstance(entry, Commit):
             self.history.add(entry, self.log_state.used_by_commit)
+        if isinstance(entry, EventBatch) and not entry.scores:  # nearly all entries: thousands a second
+            return
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
             if score.comparison:
@@ -341,9 +343,10 @@ class CommitLog:
         account = self.log_state.accounts[writer]
         if self.log_state.closed:
             return
-        account.last_batch = max(account.last_batch, durable)
+        if durable > account.last_batch:
+            account.last_batch = durable
         for batch in batches:
-            is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
+            is_next = batch.writer == writer and batch.number == account.last_batch + 1
             if is_next and self._unfiled_bytes < MAX_UNFILED_BYTES:
                 self._unfiled_bytes += batch.memory_bytes
                 if batch.scores:  # these make the live figures. The ledger reads the rows, which all stay.
