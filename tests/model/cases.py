@@ -80,6 +80,15 @@ def a_silence() -> Case:
     return Case("Silence", {"MaxHeartbeat": 3, "Bug": "none"}, ["I20_ASilentNodeLosesNothing"])
 
 
+def some_receipts() -> Case:
+    constants = {"MaxTerm": 2, "MaxFilings": 3, "Bug": "none"}
+    return Case("Receipts", constants, ["I15_TheLedgerReadsTheSealedReceipt"])
+
+
+def a_telling() -> Case:
+    return Case("Telling", {"MaxVersion": 2, "MaxAttempt": 3, "Bug": "none"}, ["I5_ToldFirstIsTrue"])
+
+
 def some_strikes(stagers: int, most: int) -> Case:
     constants = {"Stagers": frozenset(range(1, stagers + 1)), "MaxFaults": most, "Bug": "none"}
     return Case("Strikes", constants, STRIKE_INVARIANTS.split())
@@ -99,6 +108,8 @@ SMALL = {
     "split": a_split(),
     "dispute": a_dispute(),
     "silence": a_silence(),
+    "receipts": some_receipts(),
+    "telling": a_telling(),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -201,6 +212,12 @@ BUGS = {
     "donates_before_the_peer": (a_dispute(), "I3_NoWrongStepIsCopied"),
     "forgets_the_donor": (a_silence(), "I20_ASilentNodeLosesNothing"),
     "overlooks_a_fetch": (a_silence(), "I20_ASilentNodeLosesNothing"),
+    "goes_by_the_id": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
+    "files_over_a_proposal": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
+    "decides_before_the_segment": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
+    "copies_another_plan": (a_telling(), "I5_ToldFirstIsTrue"),
+    "drops_earlier_verdicts": (a_telling(), "I5_ToldFirstIsTrue"),
+    "broadcasts_before_the_books": (a_telling(), "I5_ToldFirstIsTrue"),
     "a_joiner_seconds": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
     "disputes_on_one_computation": (a_dispute(), "I20_OneAccidentUndoesNothing"),
     "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

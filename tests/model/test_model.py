@@ -7,7 +7,7 @@ from tests.model.tlc import HERE, violated
 
 each_module = pytest.mark.parametrize(
     "module",
-    ["Round", "Strikes", "Recovery", "Salvage", "Silence", "Agreement", "Split", "Dispute", "Retrain"],
+    sorted(path.stem for path in HERE.glob("*.tla")),
 )
 
 

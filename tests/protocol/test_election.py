@@ -15,7 +15,7 @@ from headrace.protocol.log.election import (
     Lead,
     StepDown,
 )
-from headrace.protocol.log.peers import Advertise, HeartbeatHeard, Learn, Peers
+from headrace.protocol.log.peers import Advertise, HeartbeatHeard, HungUp, Learn, Peers
 from headrace.protocol.log.swap import POINTER_KEY, CompareAndSwap, ReadStore, StoreRead, SwapEnded
 
 LAST_HEARD = CommitPointer(serial=10, term=3, keeper=0)
@@ -82,6 +82,17 @@ def test_a_large_runs_leader_may_be_silent_for_as_much_longer_as_it_said():
     election = Election(peers, resume=None, now=0.0)
     asks = [ReadStore in map(type, election.step(TICK, SILENCE_S + late_s)) for late_s in (0.49, 0.51)]
     assert asks == [False, True]
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_one_that_has_hung_up_is_not_taken_to_be_busy_until_it_is_heard_again(is_back):
+    peers, heartbeat = Peers(3, 1, CommitPointer()), Heartbeat(0, True, LAST_HEARD, 0)
+    heard = HeartbeatHeard(replace(heartbeat, reach=LeaderReach(busy_s=0.5)), same_link=False)
+    for event in [heard, HungUp(0), *[heard] * is_back]:
+        peers.step(event, 0.0)
+    election = Election(peers, resume=None, now=0.0)
+    asks = [ReadStore in map(type, election.step(TICK, SILENCE_S + late_s)) for late_s in (-0.01, 0.01)]
+    assert asks == [False, not is_back]
 
 
 def test_a_leader_that_is_heard_again_during_a_slow_read_stays_though_etcd_has_taken_no_swap():

@@ -11,7 +11,7 @@ from headrace.core.messages import GroupReport
 from headrace.core.messages.assignment import RoundOrders
 from headrace.core.messages.rows import PackedRow, RowSummary
 from headrace.protocol.round.rows import Rows
-from headrace.stager.row_reports import RowPacker
+from headrace.stager.row_reports import RowPacker, is_spare_copy
 from tests.protocol.rig import computing, sealed, status
 
 
@@ -83,6 +83,14 @@ def test_the_leader_is_told_at_once_where_the_main_trainer_is_and_that_it_has_go
     relay = Relay()
     relay.report([status(n) for n in range(1, 9)])
     assert [len(relay.report([status(5, main=main)]).statuses) for main in (50, 50, 0, 0)] == [1, 0, 1, 0]
+
+
+def test_a_result_is_spare_only_if_a_mate_with_a_replica_has_it_and_nothing_else_is_new():
+    holding, mate = sealed(1, update=9), sealed(2, update=9)
+    assert is_spare_copy(sealed(1), holding, [holding, mate])
+    assert not is_spare_copy(sealed(1), holding, [holding, sealed(2, update=9, replicas=0), sealed(3)])
+    assert not is_spare_copy(computing(1), holding, [holding, mate])
+    assert not is_spare_copy(sealed(1, heartbeat=-1), holding, [holding, mate])
 
 
 def test_packed_bytes_that_make_no_sense_are_no_statuses():

@@ -287,7 +287,7 @@ class CommitLog:
             case RecordDigest() | NameArchive() | Confirm():
                 self._queued.append(event)
                 return self._swap(now)
-            case FileReceipts(receipts) if not self._proposed:  # or they could replace the version's own
+            case FileReceipts(receipts):
                 return self._file_receipts(receipts, wall)
             case FileSegment():
                 return self._file_segment(wall)
@@ -401,6 +401,8 @@ class CommitLog:
     # Versions.
 
     def _file_receipts(self, receipts: dict[int, bytes], wall: float) -> list[LogEffect]:
+        if self._proposed:  # I15: no forecast takes the place of a proposed version's receipt
+            return []
         if not (new := self._receipts.take(receipts, self.log_state.segments + 1)):
             return []
         self._append(Receipts(new))

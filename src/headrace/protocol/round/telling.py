@@ -18,10 +18,12 @@ SAME_PACE = 0.03  # a batch's time is measured no better than this
 def told_first(last: Assignment, serial: int, decision: Decision, vote: VoteTerms) -> Assignment | None:
     """None if the row must wait for the books. `last` is its latest assignment."""
     orders, recovery = last.round, last.recovery
+    # I5: only the plan that was decided says whose gradients are in the version.
     if orders.plan is None or orders.plan.attempt != decision.attempt:
-        return None  # only the plan that was decided says whose gradients are in the version (I5)
+        return None
+    # I12: a checkpoint or a donor is named for one version.
     if recovery.checkpoint or recovery.snapshot_donors or recovery.update_donors:
-        return None  # these were named for the version before (I12)
+        return None
     used = list(orders.used)
     used.extend(partial for _, partial in orders.plan.partials)  # I5: a version comes with its verdicts
     orders = replace(orders, plan=None, cutoff=False, closes_in_s=None, compute_s=0.0, used=used)
