@@ -22,6 +22,7 @@ subject as a single step, since one model of both would multiply their states. `
 A second tester found that P4 then excused any commit that a fresh start followed, and left a trained one to C4. It now excuses only first weights that the next commit replaces with others.
 `Split.tla` has the vote when one node is wrong in both its computations ([564](bugs/bug-564-restart-decides-an-even-split.md)). `Agreement.tla`'s fault may also strike a step's base (582), or moments that are taken on trust.
 `Salvage.tla` waits for a node that has woken (562). The timers of 562 and 564 are taken to be long enough. None of these found a flaw. But with the guard of 582, a step from an outvoted state no longer reaches the record, and only leaves a wrong copy.
+`Receipts.tla` has forecasts and the order in which the ledger reads them (I15), and `Telling.tla` the assignment that goes out before the books (I5): see [the leader's order](leaders-order.md).
 With all four places for its fault, the agreement had 691,252 states, so the tests give the two new ones an instance of their own.
 
 Every guard has a name, and planting the bug of that name removes it: 29 in the round, 19 in recovery, 10 in the agreement, 4 in the split and 4 in the salvage. Each breaks the invariant

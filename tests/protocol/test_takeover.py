@@ -64,4 +64,4 @@ def test_a_relay_that_is_not_called_again_hangs_up_on_its_mates():
         run.wait(1.0)
         run.resume(leaders.receiver)
         resting = run.next(RelayResting, sender=leaders.receiver)
-        run.until("the link has gone", lambda: not resting.end.up, within_s=1.0)
+        run.until("the link has gone", lambda: resting.end.closed, within_s=1.0)
