@@ -5,7 +5,7 @@ from headrace.protocol.round.clearance import Clearance
 
 def after_rounds(round_s):
     """The last of them ended at 0."""
-    clearance = Clearance()
+    clearance = Clearance(-10.0)
     for n in range(-3, 1):
         clearance.note_decision(n * round_s)
     return clearance
@@ -42,5 +42,10 @@ def test_none_waits_for_two_rounds():
     assert waits == [True, False, True, False]
 
 
-def test_a_new_leader_puts_nothing_off():
-    assert Clearance().put_off_s(0.03, 0.3, 0.0) == 0
+def test_a_new_leader_keeps_only_the_feeders_and_the_metrics_waiting_and_not_for_long():
+    clearance = Clearance(0.0)
+    assert clearance.put_off_s(0.03, 0.3, 0.0) == 0
+    assert [clearance.is_taking_over(0.03, now) for now in (0.5, 0.6)] == [True, False]
+    assert [clearance.is_taking_over(1.0, now) for now in (1.4, 1.6)] == [True, False]
+    clearance.note_decision(0.2)
+    assert not clearance.is_taking_over(0.03, 0.2)

@@ -9,10 +9,10 @@ from msgspec import msgpack
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import GroupReport
 from headrace.core.messages.assignment import RoundOrders
-from headrace.core.messages.rows import PackedRow, RowSummary
+from headrace.core.messages.rows import Holding, PackedRow, RowSummary
 from headrace.protocol.round.rows import Rows
-from headrace.stager.row_reports import RowPacker, is_spare_copy
-from tests.protocol.rig import computing, sealed, status
+from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
+from tests.protocol.rig import Leader, computing, sealed, status
 
 
 class Relay:
@@ -85,12 +85,29 @@ def test_the_leader_is_told_at_once_where_the_main_trainer_is_and_that_it_has_go
     assert [len(relay.report([status(5, main=main)]).statuses) for main in (50, 50, 0, 0)] == [1, 0, 1, 0]
 
 
-def test_a_result_is_spare_only_if_a_mate_with_a_replica_has_it_and_nothing_else_is_new():
-    holding, mate = sealed(1, update=9), sealed(2, update=9)
-    assert is_spare_copy(sealed(1), holding, [holding, mate])
-    assert not is_spare_copy(sealed(1), holding, [holding, sealed(2, update=9, replicas=0), sealed(3)])
-    assert not is_spare_copy(computing(1), holding, [holding, mate])
-    assert not is_spare_copy(sealed(1, heartbeat=-1), holding, [holding, mate])
+def test_a_status_waits_only_if_nothing_but_its_sums_is_new():
+    befores = sealed(1), computing(1), sealed(1, heartbeat=-1), sealed(1, lacks=3), sealed(1, replicas=0)
+    assert [is_only_of_sums(before, sealed(1, update=9)) for before in befores] == [True, *[False] * 4]
+
+
+@pytest.mark.parametrize(("wanted", "expected"), [(1, [1, 4]), (2, [1, 2, 4])])
+def test_word_goes_ahead_of_a_rows_first_results_and_of_the_first_beside_a_replica(wanted, expected):
+    row, told = {n: sealed(n, attempt=4, update=8) for n in range(1, 7)}, []
+    for n in [*row, *row]:
+        before, row[n] = row[n], sealed(n, attempt=5, update=9, replicas=int(n > 3))
+        told += filter(None, [holding_in(before, row[n], row.values(), wanted)])
+    assert told == [Holding(n, 5, 9) for n in expected]
+
+
+def test_such_word_counts_as_a_copy_only_from_a_member_and_for_the_present_attempt():
+    leader = Leader(3)
+    assert leader.at(1.0, *map(sealed, (1, 2, 3)))[0] == "SUMMING"
+    attempt = leader.rounds.plan_for(0).attempt
+    phases = []
+    for stager, of in (1, attempt), (2, attempt - 1), (77, attempt), (3, attempt):
+        leader.rounds.step(Holding(stager, of, 9), 1.0)
+        phases.append(leader.at(1.0)[0])
+    assert phases == ["SUMMING", "SUMMING", "SUMMING", "DECIDING"]
 
 
 def test_packed_bytes_that_make_no_sense_are_no_statuses():

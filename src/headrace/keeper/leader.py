@@ -130,7 +130,7 @@ from headrace.storage.repair import CheckpointRepair
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.02
+TICK_S, SOONEST_TICK_S = 0.02, 0.001
 REVIEW_GAP_S = 6e-5  # for each stager, since a review passes over them all
 BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 2e-4, 2e-5  # the longest callback of a sound leader: journal/control.md
 CHORE_SHARE = 1 / 6  # of that: what a long chore usually takes
@@ -258,7 +258,7 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
-        self._clearance = Clearance()
+        self._clearance = Clearance(now.awake)
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
         self._old_versions = OldVersions(host, commit_log, blobs)
@@ -338,6 +338,8 @@ class Leader:
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
     def _on_statuses(self, report: GroupReport) -> None:
+        if report.holding:
+            self._step_rounds(report.holding)
         if report.row:  # first, so that statuses which it has too do not outdate its summary
             self._step_rounds(report.row)
         if report.accused:  # or what they said before they fell silent would later be taken for an answer
@@ -398,21 +400,19 @@ class Leader:
             self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
-        membership, admission = self._membership, self._admission
-        put_off_s = self._clearance.put_off_s(
-            CHORE_SHARE * _busy_s(len(membership.seen), admission.feeders),
-            min(LONGEST_CLEAR_S, CLEAR_SHARE * admission.every_s),
-            self._clock(),
-        )
-        self._host.after(
-            min(TICK_S, membership.heartbeat_s / 2, max(put_off_s, 1e-3) if put_off_s else TICK_S), self._tick
-        )
-        admission.children.hold(put_off_s > 0)
+        membership, admission, now = self._membership, self._admission, self._clock()
+        chore_s = CHORE_SHARE * _busy_s(len(membership.members), admission.feeders)
+        longest_s = min(LONGEST_CLEAR_S, CLEAR_SHARE * admission.every_s)
+        put_off_s = self._clearance.put_off_s(chore_s, longest_s, now)
+        is_taking_over = self._clearance.is_taking_over(chore_s, now)
+        next_in_s = put_off_s + SOONEST_TICK_S if put_off_s else TICK_S
+        self._host.after(min(TICK_S, membership.heartbeat_s / 2, next_in_s), self._tick)
+        admission.children.hold(put_off_s > 0 or is_taking_over)
         self._broadcaster.hold_batches(put_off_s > 0)
         if not put_off_s:
-            self._do_chores()
+            self._do_chores(is_taking_over)
 
-    def _do_chores(self) -> None:
+    def _do_chores(self, is_taking_over: bool) -> None:
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
         # A round that takes long may be stuck, which only the statuses can show.
@@ -428,7 +428,8 @@ class Leader:
         if heartbeat or urgent:
             self._announce()
         self._gaps.look(self._is_frozen)
-        self._metrics.tick()
+        if not is_taking_over:
+            self._metrics.tick()
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
             self._admission.tick()

@@ -94,7 +94,7 @@ class MetricsCollector:
             commit_log.log_state.phase,
         )
         self._asked_at, self._loaded = clock(), list[Segment]()  # the last read of `_load`, and those before
-        self._load(commit_log.pointer.segment, [])
+        self._last_segment, self._is_asked = commit_log.pointer.segment, False  # of the term before
 
     def hear(self, stager: int, metrics: StagerMetrics) -> None:
         if earlier := self._heard.get(stager):
@@ -110,6 +110,9 @@ class MetricsCollector:
         return self._history.pack() if self._history and self._recent.last else b""
 
     def tick(self) -> None:
+        if not self._is_asked:
+            self._is_asked = True
+            self._load(self._last_segment, [])
         # The commit log keeps its news for us meanwhile, so a read that hangs is not waited for.
         if self._history is None and self._clock() > self._asked_at + LONGEST_LOAD_S:
             self._load(None, self._loaded)

@@ -25,7 +25,7 @@ from headrace.core.messages import (
 )
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
-from headrace.stager.row_reports import RowPacker, is_spare_copy
+from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -120,12 +120,21 @@ class GroupRelay(Receiver):
         self._latest[message.stager] = self._unsent[message.stager] = message
         if assignment.first_relay != self._view.me:
             delay_s = assignment.heartbeat_s / 4
+        elif before and self._packs and is_only_of_sums(before, message):
+            delay_s = assignment.heartbeat_s / 4
+            holding = holding_in(before, message, self._latest.values(), self._copies_wanted)
+            if holding and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+                self.keeper.send(GroupReport([], holding=holding))
         elif before and self._is_urgent(before, message, assignment):
             delay_s = 0
         else:
-            is_spare = before and self._packs and is_spare_copy(before, message, self._latest.values())
-            delay_s = assignment.heartbeat_s / (4 if is_spare else 16)
+            delay_s = assignment.heartbeat_s / 16
         self._flush_within(delay_s)
+
+    @property
+    def _copies_wanted(self) -> int:
+        """Of a whole result, from this row. Among many rows, a second comes just after the first."""
+        return 1 if len(self._layout.groups) > MANY_ROWS else 2
 
     def _flush_within(self, delay_s: float) -> None:
         def flush() -> None:
@@ -149,10 +158,9 @@ class GroupRelay(Receiver):
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
         unawaited = {*assignment.round.suspected, *assignment.round.relieved}
         statuses = [other for mate, other in self._latest.items() if mate not in unawaited]
-        # A version needs one whole result anyway. Among many rows, a second comes just after the first.
-        is_one_of_many = len(self._layout.groups) > MANY_ROWS
         has_new_share = status.sums.share and status.sums.share != before.sums.share
-        if has_new_share and not is_one_of_many and (routes := self._view.routes):
+        # A version needs one whole result anyway, so among many rows the shares gain nothing.
+        if has_new_share and self._copies_wanted > 1 and (routes := self._view.routes):
             sharers = {
                 other.stager
                 for other in statuses
@@ -161,7 +169,7 @@ class GroupRelay(Receiver):
             if sharers >= routes.owners_by_group.get(self._view.group, set()):
                 return True
         if status.sums.update and status.sums.update != before.sums.update:
-            return sum(other.sums.update == status.sums.update for other in statuses) <= 2 - is_one_of_many
+            return sum(other.sums.update == status.sums.update for other in statuses) <= self._copies_wanted
         finished = len(status.gradients.partials) > len(before.gradients.partials) or (
             status.gradients.partials and status.version > before.version
         )

@@ -9,6 +9,9 @@ goes by itself if the leader would otherwise wait for it:
     a witness    one of the row's first two to vote for a digest, or to hold a whole result
     from one     that is suspected or relieved, or has just gained or lost the main trainer
     any          while a member needs help, since its mates are its nearest donors
+
+Every row has its result at about the same time, just as the leader decides. So a status with no other news
+than that waits, and a `Holding` of a few bytes goes ahead of it.
 """
 
 from collections import defaultdict
@@ -17,22 +20,33 @@ from collections.abc import Iterable
 from msgspec import msgpack
 
 from headrace.core.messages import Assignment, GroupReport, Status
-from headrace.core.messages.rows import PackedRow, RowSummary
+from headrace.core.messages.rows import Holding, PackedRow, RowSummary
 
 WITNESSES = 2
 
 
-def is_spare_copy(before: Status, status: Status, row: Iterable[Status]) -> bool:
-    """Whether it only says that one more member has a result which a mate with a replica has already.
+def is_only_of_sums(before: Status, status: Status) -> bool:
+    """Whether it says nothing new of anything else that the leader may be waiting for."""
+    return (status.heartbeat, status.version) == (before.heartbeat, before.version) and (
+        status.gradients,
+        status.node,
+        status.catch_up,
+    ) == (before.gradients, before.node, before.catch_up)
 
-    All of a row say so just as the leader decides, and their report would stand in its way.
-    """
-    update = status.sums.update
+
+def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: int) -> Holding | None:
+    """If it is one of the row's first `wanted` to hold a whole result, or the first beside a replica."""
+    sums = status.sums
+    if not sums.update or (sums.attempt, sums.update) == (before.sums.attempt, before.sums.update):
+        return None
+    others = [
+        each for each in row if each.sums.attempt == sums.attempt and each.sums.update and each is not status
+    ]
+    is_first_at_hand = status.node.replicas and not any(each.node.replicas for each in others)
     return (
-        update != 0
-        and (status.heartbeat, status.node, status.gradients, status.catch_up)
-        == (before.heartbeat, before.node, before.gradients, before.catch_up)
-        and any(other.sums.update == update and other.node.replicas and other is not status for other in row)
+        Holding(status.stager, sums.attempt, sums.update)
+        if len(others) < wanted or is_first_at_hand
+        else None
     )
 
 

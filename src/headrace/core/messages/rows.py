@@ -78,8 +78,17 @@ class PackedRow(Struct, array_like=True):
         )
 
 
+class Holding(Struct, array_like=True, gc=False):
+    """What a status that is still to come says: this stager has the whole result of that attempt."""
+
+    stager: int
+    attempt: int
+    update: int  # its digest
+
+
 class GroupReport(Message):
     statuses: list[Status]  # beside a `row`, only those that cannot wait: see stager/row_reports.py
     accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
     row: PackedRow | None = None
     event_batches: tuple[EventBatches, ...] = ()
+    holding: Holding | None = None

@@ -4,6 +4,9 @@ The leader has one thread. A *chore* is work that no round waits for: feeders' r
 metrics, heartbeats and reviews. One that began just before the last gradient would hold every trainer up.
 So chores wait from shortly before the next version is due. They go on as soon as it is decided or overdue,
 since it takes heartbeats and reviews to find out why.
+
+A new leader is called by every feeder at once, and has the history of the metrics to read. Those two chores
+wait for its first version.
 """
 
 from collections import deque
@@ -12,10 +15,12 @@ from statistics import median_low
 LEADS_BEFORE, LEADS_AFTER = 3, 1  # when the version is due, in units of a long chore
 MOST_OF_A_ROUND = 2 / 3
 REMEMBERED_ROUNDS = 5
+TAKEOVER_CHORES, LONGEST_TAKEOVER_S = 18, 1.5
 
 
 class Clearance:
-    def __init__(self) -> None:
+    def __init__(self, now: float) -> None:
+        self._leads_since = now
         self._decided_at: float | None = None  # the last version of this term
         self._rounds_s: deque[float] = deque(maxlen=REMEMBERED_ROUNDS)
         self._waiting_since: float | None = None  # chores have, for the round that began then
@@ -24,6 +29,10 @@ class Clearance:
         if self._decided_at is not None:
             self._rounds_s.append(now - self._decided_at)
         self._decided_at = now
+
+    def is_taking_over(self, chore_s: float, now: float) -> bool:
+        until = self._leads_since + min(LONGEST_TAKEOVER_S, TAKEOVER_CHORES * chore_s)
+        return self._decided_at is None and now < until
 
     def put_off_s(self, chore_s: float, longest_s: float, now: float) -> float:
         """For how much longer chores should wait, at most. If that is 0, do them now.
