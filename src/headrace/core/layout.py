@@ -162,7 +162,8 @@ def lend_relays(
     cut_off = [row for row in rows if all(member.id in silent for member in row)]
     for row, (lender, column) in zip(cut_off, spares, strict=False):
         row[-1], lender[column] = lender[column], row[-1]
-    reached = [row for row in rows if any(member.id in relays for member in row)]
+    # A silent member may still count as a relay, and a row that joined itself would be lost from the layout.
+    reached = [row for row in rows if row not in cut_off and any(member.id in relays for member in row)]
     for row in cut_off[len(spares) :] if reached and may_join else ():
         min(reached, key=len).extend(row)
         row.clear()
