@@ -80,6 +80,6 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Many faults at once | [many-faults](many-faults.md) |
 | Slow nodes among crowded links | [crowded-links](crowded-links.md) |
 | A large grid under faults | [stale-statuses](stale-statuses.md) |
-| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
+| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [leaders-order](leaders-order.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
