@@ -38,11 +38,18 @@ On six busy cores, at 512 with 2,048 feeders, the same five rows gave 93, 64, 62
 | The books, which nobody waits for any more | 0.8 | 25 | 24 |
 
 A timeline of the first line at 512 showed the leader reading reports without a break: two from each row, at 0.25 ms each. The second had only the row's first result in it, and 32 packed statuses with that.
-So a status whose only news is of its sums now waits, and a `Holding` goes ahead. That change, and the feeders' wait below, were timed only as part of the whole.
+So a status whose only news is of its sums now waits, and a `Holding` goes ahead. That change, and the feeders' wait below, came after 914300be and have not been timed.
 
 ## The whole
 
-RESULTS
+**The frozen `tail` has not been run on a quiet machine since.** The probe has its puppets, processes and definitions, but times 6 or 7 s and not 20, once.
+
+| The probe, at 914300be | Before, by `tail` | After | Target |
+|---|---|---|---|
+| The tail over that at 8 stagers: 512; 2,048 | 6.2 to 6.3; 18 to 23 | 2.2 and 2.4; **6.0** | 2.5; 3 |
+| A whole version, ms | 592 to 610; 753 to 847 | 531; 583 | |
+| The busiest thread, at 2,048 | 0.66 to 0.74 | **0.61** | 0.5 |
+| A takeover, s | 1.5 to 2.0; 1.9 to 2.4 | 0.85; 1.49 | 1.2; 1.5 |
 
 ## Choices
 
