@@ -35,6 +35,7 @@ static int (*next_accept4)(int, struct sockaddr *, socklen_t *, int);
 static int (*next_accept)(int, struct sockaddr *, socklen_t *);
 static int (*next_connect)(int, const struct sockaddr *, socklen_t);
 static int (*next_listen)(int, int);
+static int (*next_shutdown)(int, int);
 #define NEXT(name, ...) (next_##name ? next_##name(__VA_ARGS__) : (int)syscall(SYS_##name, __VA_ARGS__))
 
 int plain_connect(int fd, const struct sockaddr *to, socklen_t length) {
@@ -50,6 +51,7 @@ __attribute__((constructor)) static void start(void) {
     next_accept = dlsym(RTLD_NEXT, "accept");
     next_connect = dlsym(RTLD_NEXT, "connect");
     next_listen = dlsym(RTLD_NEXT, "listen");
+    next_shutdown = dlsym(RTLD_NEXT, "shutdown");
 }
 
 static bool is_tcp(int fd) {
@@ -72,17 +74,17 @@ static bool is_this_machine(const struct sockaddr_in *host) {
 }
 
 /* What a library gets in place of a stranger. SST never listens again once `accept` has failed, and is slower
- * to close connections than to accept them. But it forgets one at once if it cannot set SO_LINGER on it. */
+ * to close connections than to accept them. But it forgets one at once if it cannot set SO_LINGER on it.
+ * NCCL closes its port if it cannot set TCP_NODELAY on one, so the others get a TCP socket that is at its end. */
 static int stand_in(int port, int flags, bool is_ssts) {
-    int ends[2];
     if (is_ssts) return INT_MAX;
     if (fcntl(port, F_GETFL) & O_NONBLOCK) {
         errno = EAGAIN;
         return -1;
     }
-    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0, ends)) return -1;
-    close(ends[1]);
-    return ends[0];
+    int ended = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | flags, 0);
+    if (ended >= 0) NEXT(shutdown, ended, SHUT_RDWR); /* which fails with no peer, but takes effect */
+    return ended;
 }
 
 /* With its complaint about that, a stranger could fill the simulation's log. */
@@ -112,6 +114,12 @@ static int gate_accept4(int port, struct sockaddr *from, socklen_t *length, int 
 
 static int gate_accept(int port, struct sockaddr *from, socklen_t *length) {
     return admit(port, NEXT(accept, port, from, length), 0, CALLER);
+}
+
+static int gate_shutdown(int fd, int how) {
+    if (NEXT(shutdown, fd, how)) return -1;
+    if (is_tcp(fd) && is_from(CALLER, is_pytorch)) hold_until_answered(fd);
+    return 0;
 }
 
 static int gate_listen(int fd, int backlog) {
@@ -170,13 +178,15 @@ EXPORT(accept4);
 EXPORT(accept);
 EXPORT(listen);
 EXPORT(connect);
+EXPORT(shutdown);
 EXPORT(perror);
 EXPORT(rename);
 
 /* Each returns 0, or an error's number. */
 
 int headrace_guard_pytorch(void) {
-    const replacement calls[] = {{"accept", gate_accept}, {"accept4", gate_accept4}, {0}};
+    const replacement calls[] = {
+        {"accept", gate_accept}, {"accept4", gate_accept4}, {"shutdown", gate_shutdown}, {0}};
     int error = try_looking_up();
     return error ? error : step_in(is_pytorch, calls);
 }

@@ -15,6 +15,9 @@
 int plain_connect(int fd, const struct sockaddr *to, socklen_t length);
 int plain_listen(int fd, int backlog);
 
+/* _gate_holding.c */
+void hold_until_answered(int fd);
+
 /* _gate_joins.c */
 bool guards_joins(void);
 
