@@ -1,9 +1,19 @@
+import os
+
 import pytest
 import torch
+
+from headrace.trainer.cuda import fast
 
 pytest.register_assert_rewrite("tests.system.rig")
 
 from tests.system.rig import Rig  # noqa: E402
+
+
+@pytest.fixture(autouse=True)
+def fast_ways(monkeypatch):
+    """All of them, unless whoever runs the tests has chosen."""
+    monkeypatch.setenv(fast.VARIABLE, os.environ.get(fast.VARIABLE, "1"))
 
 
 @pytest.fixture

@@ -19,7 +19,9 @@ from torch import Tensor
 from headrace.core.columns import Bytes, checksum
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
+from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.pinning import Pinning
+from headrace.trainer.cuda.words import has_own_memory, word_of, words_of
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
@@ -30,7 +32,6 @@ log = logging.getLogger(__name__)
 ROW_WORDS = 1 << 12
 CHUNK_WORDS = 1 << 24  # a chunk needs 12 bytes a word of the GPU's memory
 KEYS = [xxhash.xxh3_64_intdigest(b"%d" % column) >> 1 | 1 for column in range(ROW_WORDS)]
-_WORDS = {1: torch.uint8, 2: torch.int16}
 
 
 class BatchUpload(Placement):
@@ -78,7 +79,7 @@ class Digester:
     """
 
     def __init__(self, device: torch.device) -> None:
-        self._device = device
+        self._device, self._kernels = device, fast.kernels_for(device)
         keys = torch.tensor(KEYS, dtype=torch.int64, device="cpu")
         self._keys = {keys.device: keys, device: keys.to(device)}
 
@@ -88,13 +89,33 @@ class Digester:
         # Scalars go apart, because optimizers count their steps on the host.
         alike: dict[tuple[torch.dtype, bool], list[Tensor]] = defaultdict(list)
         for tensor in tensors:
-            word = _WORDS.get(tensor.element_size(), torch.int32)
             if tensor.numel():
-                flat = tensor.detach().contiguous().as_strided((tensor.numel(),), (1,))
-                alike[word, tensor.dim() == 0].append(flat.view(word))
-        sums = [[self._row_sums(chunk) for chunk in _chunks(words)] for words in alike.values()]
+                alike[word_of(tensor), tensor.dim() == 0].append(tensor)
+        sums = [self._sums_of(some, word) for (word, _), some in alike.items()]
         forms = msgspec.json.encode([(str(tensor.dtype), [*tensor.shape]) for tensor in tensors])
-        return checksum(text, forms, *(self._joined(some).cpu().numpy().data for some in sums))
+        return checksum(text, forms, *(each.cpu().numpy().data for each in sums))
+
+    def _sums_of(self, tensors: list[Tensor], word: torch.dtype) -> Tensor:
+        if self._kernels and (readable := self._readable(tensors, word)):
+            sums: Tensor = self._kernels.row_sums(readable, word, self._keys[self._device])
+            return sums
+        return self._joined([*map(self._row_sums, _chunks([words_of(each, word) for each in tensors]))])
+
+    def _readable(self, tensors: list[Tensor], word: torch.dtype) -> list[Tensor]:
+        """The same words, where a kernel can read them. Empty if that is not worth it, or cannot be told."""
+        if not all(map(has_own_memory, tensors)):
+            return []
+        runs = [(is_here, [*run]) for is_here, run in groupby(tensors, lambda t: t.device == self._device)]
+        if not any(is_here for is_here, _ in runs):
+            return []
+        readable: list[Tensor] = []
+        for is_here, run in runs:
+            if is_here:
+                readable += [each if each.is_contiguous() else each.detach().contiguous() for each in run]
+            else:  # such as batch norm's settled statistics, which are on the host
+                words = torch.cat([words_of(each, word).cpu() for each in run])
+                readable.append(words.to(self._device, non_blocking=True))
+        return readable
 
     def _row_sums(self, chunk: list[Tensor]) -> Tensor:
         padding = chunk[-1].new_zeros(-sum(piece.numel() for piece in chunk) % ROW_WORDS)

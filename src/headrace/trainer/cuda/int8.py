@@ -10,12 +10,14 @@ from torch import Tensor
 
 from headrace.core.native import int8
 from headrace.core.native.int8 import ELEMENTS, INFINITE, VALUES
+from headrace.trainer.cuda import fast
 
 CHUNK = 1 << 15  # blocks at a time. The temporaries take about 40 bytes a value, so 170 MB.
 
 
 class DeviceBlocks:
     def __init__(self, device: torch.device) -> None:
+        self._kernels = fast.kernels_for(device)
         self._steps = torch.tensor(int8.STEPS, device=device).view(-1)
         self._ranges = torch.tensor(int8.RANGES, device=device)
         self._mantissas = torch.tensor(int8.MANTISSAS, device=device)
@@ -23,10 +25,16 @@ class DeviceBlocks:
 
     def pack(self, source: Tensor, packed: Tensor, seed: int) -> None:
         """`packed` (int32) becomes the blocks of `source`, which fills them. Block n has `seed + n`."""
+        if self._kernels:
+            self._kernels.pack(source, packed, seed, self._ranges, self._mantissas)
+            return
         for number, (values, blocks) in enumerate(_chunks(source, packed)):
             self._round(values, blocks, seed + number * CHUNK)
 
     def widen(self, packed: Tensor, out: Tensor) -> None:
+        if self._kernels:
+            self._kernels.widen(packed, out, self._steps)
+            return
         for values, blocks in _chunks(out, packed):
             codes, step = blocks.view(torch.uint8)[:, :VALUES], blocks[:, -1:]
             torch.mul(self._steps[(step & 3) << 8 | codes], step.view(torch.float32), out=values)

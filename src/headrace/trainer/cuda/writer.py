@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.core.native import int8
+from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.gradients.gradients import Gradients
@@ -56,17 +57,21 @@ class DeviceGradients(Gradients):
             self._packer.widen(self.wire, self.flat)
         elif self.pairs:
             self.flat.copy_(self.wire)
-        if clip_norm is not None and (scale := clip_norm / (_norm(self.flat) + 1e-6)) < 1:
+        if clip_norm is not None and (scale := clip_norm / (norm(self.flat) + 1e-6)) < 1:
             self.flat.mul_(scale)
         self._hand_out(mean, self.flat if read_only else self.flat.clone())
 
 
-def _norm(values: Tensor) -> float:
+def norm(values: Tensor) -> float:
     """The 2-norm, by elementwise additions only: the order of a GPU's reductions depends on its make."""
     width = min(NORM_LANES, 1 << len(values).bit_length())
-    lanes = torch.zeros(width, dtype=torch.float64, device=values.device)
-    for chunk in values.split(width):  # type: ignore[no-untyped-call]
-        lanes[: len(chunk)].add_(chunk.double().square())
+    kernels = fast.kernels_for(values.device)
+    if kernels and values.dtype == torch.float32 and values.is_contiguous():
+        lanes = kernels.squares_in_lanes(values, width)
+    else:
+        lanes = torch.zeros(width, dtype=torch.float64, device=values.device)
+        for chunk in values.split(width):  # type: ignore[no-untyped-call]
+            lanes[: len(chunk)].add_(chunk.double().square())
     while len(lanes) > FOLDED_LANES:
         lanes = torch.add(*lanes.chunk(2))
     return math.sqrt(math.fsum(lanes.tolist()))

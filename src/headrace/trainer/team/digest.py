@@ -8,6 +8,7 @@ about 2^-32 at worst.
 
 import math
 import os
+from collections import defaultdict
 from collections.abc import Callable
 from functools import lru_cache
 from importlib import import_module
@@ -22,13 +23,15 @@ from torch import Tensor
 from headrace.core.columns import checksum
 from headrace.core.native.hashing import usable_threads
 from headrace.storage import snapshot
+from headrace.trainer.cuda import fast
+from headrace.trainer.cuda.words import has_own_memory, word_of, words_of
 from headrace.trainer.team.boxes import Box, box_of
 from headrace.trainer.team.tensors import local
 from headrace.trainer.threads import side_by_side
 
 CHUNK_WORDS = 1 << 24  # on a GPU, where a chunk needs 8 bytes a word
 MASK = (1 << 64) - 1
-_WORDS = {1: torch.uint8, 2: torch.int16}
+MOST_KERNEL_WORDS = 1 << 30  # in a box, since the kernel counts columns in 32 bits
 BYTES_PER_THREAD = 32 << 20
 
 _native = import_module("headrace.core.native._keyed") if find_spec("headrace.core.native._keyed") else None
@@ -50,7 +53,8 @@ def team_digest(state: object, exchange: Callable[[str, Any], list[Any]]) -> int
 
 
 def keyed_sums(boxed: list[tuple[Tensor, Box]]) -> list[int]:
-    sums, left = [0] * len(boxed), enumerate(boxed)
+    sums = _by_kernels(boxed)
+    left = iter([(number, each) for number, each in enumerate(boxed) if number not in sums])
 
     def take_turns(_: int) -> None:
         for number, each in left:
@@ -60,6 +64,22 @@ def keyed_sums(boxed: list[tuple[Tensor, Box]]) -> list[int]:
     if not all(values.is_cpu for values, _ in boxed):  # another thread would use another stream
         threads = 1
     side_by_side(take_turns, [*range(max(1, min(threads, usable_threads())))])
+    return [sums[number] for number in range(len(boxed))]
+
+
+def _by_kernels(boxed: list[tuple[Tensor, Box]]) -> dict[int, int]:
+    """The sums of those that are on a GPU, by their numbers: one launch and one wait for each kind of word."""
+    alike: dict[tuple[torch.device, torch.dtype], list[int]] = defaultdict(list)
+    for number, (values, _) in enumerate(boxed):
+        is_fit = has_own_memory(values) and 0 < 2 * values.numel() <= MOST_KERNEL_WORDS
+        if fast.kernels_for(values.device) and is_fit:
+            alike[values.device, word_of(values)].append(number)
+    sums: dict[int, int] = {}
+    for (device, word), numbers in alike.items():
+        tensors = [boxed[number][0].contiguous() for number in numbers]
+        keys = [_keys(boxed[n][1], boxed[n][0].element_size() // word.itemsize, device) for n in numbers]
+        found = fast.kernels_for(device).keyed_sums(tensors, word, keys).tolist()
+        sums |= {number: each & MASK for number, each in zip(numbers, found, strict=True)}
     return sums
 
 
@@ -77,9 +97,7 @@ def keyed_sum(values: Tensor, box: Box) -> int:
     if not values.numel():
         return 0
     size = values.element_size()
-    words = (
-        values.detach().contiguous().as_strided((values.numel(),), (1,)).view(_WORDS.get(size, torch.int32))
-    )
+    words = words_of(values, word_of(values))
     row_keys, column_keys = _keys(box, max(size // 4, 1), words.device)
     rows = words.view(len(row_keys), -1)
     if rows.is_cpu:

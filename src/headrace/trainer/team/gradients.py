@@ -15,7 +15,7 @@ from torch.distributed.tensor import DTensor
 
 from headrace.core.errors import HeadraceError
 from headrace.core.native.sums import norm as host_norm
-from headrace.trainer.cuda.writer import _norm as device_norm
+from headrace.trainer.cuda.writer import norm as device_norm
 from headrace.trainer.gradients.gradients import Gradients, as_real
 from headrace.trainer.gradients.writer import HostWriter
 from headrace.trainer.team.boxes import box_of, distributed_like, shape_of, writers_of
