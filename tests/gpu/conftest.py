@@ -3,7 +3,8 @@ import os
 import pytest
 import torch
 
-from headrace.trainer.cuda import fast
+from headrace.trainer.cuda import fast, held_state
+from headrace.trainer.cuda.gpu import Gpu
 
 pytest.register_assert_rewrite("tests.system.rig")
 
@@ -27,6 +28,16 @@ def gpu():
 def device(request):
     """The code for GPUs is mostly plain PyTorch, so a CPU can run it too."""
     return request.getfixturevalue("gpu") if request.param == "cuda" else torch.device("cpu")
+
+
+@pytest.fixture
+def as_a_gpu(device, monkeypatch):
+    """Replicas take a GPU's ways on this device. On a CPU nothing is then pinned, and no copy is late."""
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
+    if device.type == "cpu":
+        monkeypatch.setattr(fast, "is_on_a_gpu", lambda _: True)
+        monkeypatch.setattr(held_state, "_free_bytes", lambda _: 1 << 40)
+    return device
 
 
 @pytest.fixture

@@ -1,4 +1,7 @@
-"""Each kernel gives the bits of its twin in plain PyTorch. With no GPU, install Triton and set TRITON_INTERPRET=1."""
+"""Each kernel gives the bits of its twin in plain PyTorch.
+
+With no GPU, install Triton and set TRITON_INTERPRET=1.
+"""
 
 import math
 import os
@@ -42,7 +45,8 @@ def every_kind():
     return [(100 * torch.randn(shape)).to(dtype) for dtype in DTYPES for shape in SHAPES]
 
 
-def test_a_gpu_gets_its_kernels(gpu):
+def test_a_gpu_gets_its_kernels(gpu, monkeypatch):
+    monkeypatch.setenv(fast.VARIABLE, "kernels")
     assert fast.kernels_for(gpu) and not fast.kernels_for(torch.device("cpu"))
 
 
@@ -91,7 +95,9 @@ def test_gathering(device, with_kernels):
     starts, lengths = np.array([[5, 0], [9, 1], [7, 0], [30_000, 9000], [1, 4096], [0, 0]]).T
     out = torch.full([lengths.sum() + 1], -1, dtype=torch.int32, device=device)
     with_kernels().gather(source.data_ptr() + 4 * starts, 4 * lengths, out)
-    assert out.tolist() == [n for at, count in zip(starts, lengths, strict=True) for n in range(at, at + count)] + [-1]
+    assert out.tolist() == [
+        n for at, count in zip(starts, lengths, strict=True) for n in range(at, at + count)
+    ] + [-1]
 
 
 def test_tensors_of_more_words_than_32_bits_count(gpu, with_kernels):

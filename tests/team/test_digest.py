@@ -7,7 +7,7 @@ import torch
 from headrace.trainer.team import digest
 from headrace.trainer.team.boxes import box_of, cut, do_tile
 from headrace.trainer.team.digest import MASK, keyed_sum
-from headrace.trainer.team.gradients import do_differ, outline_of
+from headrace.trainer.team.gradients import do_differ, outlines_of
 
 
 @pytest.mark.parametrize("dtype", [torch.uint8, torch.bfloat16, torch.float32, torch.float64])
@@ -67,5 +67,5 @@ def test_copies_of_a_gradient_differ_by_sign_by_order_and_in_a_value_that_is_not
         (grad[:9], grad[:9].flip(0)),
         (grad, grad.index_fill(0, torch.tensor(1), 50)),
     ):
-        assert do_differ([outline_of(own), outline_of(other)], 1.0)
-        assert not do_differ([outline_of(own), outline_of(own * (1 + 1e-6))], 1.0)
+        assert do_differ(outlines_of([own, other]), 1.0)
+        assert not do_differ(outlines_of([own, own * (1 + 1e-6)]), 1.0)

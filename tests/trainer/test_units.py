@@ -11,7 +11,7 @@ from headrace import RunningNorm
 from headrace.core.native import sums
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.state.replica import TorchReplica
-from headrace.trainer.team.gradients import do_differ, outline_of
+from headrace.trainer.team.gradients import do_differ, outlines_of
 
 SIZE = 512
 ERRORS = {"float32": 1e-4, "bfloat16": 0.02, "int8": 0.05}
@@ -95,7 +95,7 @@ def test_a_float64_statistic_keeps_its_range_beside_float32_weights(channels, un
 @pytest.mark.parametrize("size", [1e-30, 1, 1e30])
 def test_a_team_tells_rounding_from_unequal_copies_at_any_size(size):
     grad, other = torch.randn(2, 100, generator=torch.Generator().manual_seed(0)) * size
-    outlines = [outline_of(each) for each in (grad, grad * (1 + 1e-6), other)]
+    outlines = outlines_of([grad, grad * (1 + 1e-6), other])
     assert not do_differ(outlines[:2], outlines[0][0]) and do_differ(outlines[::2], outlines[0][0])
 
 

@@ -304,17 +304,12 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
 
     Raises ValueError if the data is damaged or foreign.
     """
-
-    def placed(tag: str, payload: Any, counterpart: Any) -> Tensor:
-        tensor = _rebuild(tensors, tag, payload)
-        return tensor.to(counterpart.device) if isinstance(counterpart, Tensor) else tensor
-
     try:
         contents, tensors = _parse(data, torch.clone)
         checks = (check(bytes(contents.tree), tensors) for check in (_checksum, _unnumbered_checksum))
         if contents.check not in checks:
             raise ValueError("its checksum does not match")
-        return decode(msgspec.json.decode(contents.tree), placed, like)
+        return placed(bytes(contents.tree), tensors, like)
     except (torch.OutOfMemoryError, HeadraceError):
         raise
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
@@ -531,6 +526,16 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
 def unflatten(text: bytes, tensors: list[Tensor], like: Any) -> Any:
     """The state that `flatten` gave this text for, with these tensors in it."""
     return decode(msgspec.json.decode(text), lambda tag, payload, _: _rebuild(tensors, tag, payload), like)
+
+
+def placed(text: bytes, tensors: list[Tensor], like: Any) -> Any:
+    """As `unflatten`, with each tensor on the device of its counterpart in `like`, if it has one."""
+
+    def rebuilt(tag: str, payload: Any, counterpart: Any) -> Tensor:
+        tensor = _rebuild(tensors, tag, payload)
+        return tensor.to(counterpart.device) if isinstance(counterpart, Tensor) else tensor
+
+    return decode(msgspec.json.decode(text), rebuilt, like)
 
 
 def _checksum(text: bytes, tensors: list[Tensor], hashes: list[int] | None = None) -> int:

@@ -24,6 +24,8 @@ from headrace.trainer.loop.modes import outside_modes
 LEAST_BYTES = 256 << 10  # malloc does well with anything smaller
 MOST_SPARES = 16
 
+Runs = tuple[NDArray[np.int64], NDArray[np.int64]]  # the starts and the sizes of a column's parts, in bytes
+
 
 class Recycler:
     """Memory for batches, used again once the user has let go of it.
@@ -68,6 +70,10 @@ class Placement:
     def take(self, nbytes: int) -> Bytes:
         return _recycler.take(nbytes)
 
+    def gathered(self, memory: Bytes, runs: Runs, shape: tuple[int, ...], dtype: Any) -> Any:
+        """A field's tensor, if the device reads these runs of the memory itself. Otherwise None."""
+        return None
+
     def tensor(self, array: NDArray[Any]) -> Any:
         try:
             return torch.from_numpy(array)
@@ -94,18 +100,22 @@ class Samples:
         self._count = sum(self._counts)
         fields = parse_schema(schema)
         ragged = [field.name for field in fields if field.ragged]
-        columns = (_gather(memory, parts, column, place) for column in range(len(ragged) + len(fields)))
+        columns = (_runs_of(parts, column) for column in range(len(ragged) + len(fields)))
         self._offsets = offsets = dict[str, NDArray[np.int64]]()
         for name in ragged:
             offsets[name] = np.zeros(self._count + 1, np.int64)
-            np.cumsum(next(columns).view(LENGTH), dtype=np.int64, out=offsets[name][1:])
+            np.cumsum(
+                _gather(memory, next(columns), place).view(LENGTH), dtype=np.int64, out=offsets[name][1:]
+            )
         self._fields: dict[str, Any] = {}
         self._has_unmatched = self._was_target_read = self._was_mask_read = False
-        for field, column in zip(fields, columns, strict=True):
+        for field, runs in zip(fields, columns, strict=True):
             rows = int(offsets[field.name][-1]) if field.ragged else self._count
-            array = np.ndarray((rows, *field.shape), field.dtype, column)
-            self._has_unmatched |= field.name == MATCHED and not array.all()
-            values = array if field.name == POSITION else place.tensor(array)
+            shape, is_read_here = (rows, *field.shape), field.name in (POSITION, MATCHED)
+            if is_read_here or (values := place.gathered(memory, runs, shape, field.dtype)) is None:
+                array = np.ndarray(shape, field.dtype, _gather(memory, runs, place))
+                self._has_unmatched |= field.name == MATCHED and not array.all()
+                values = array if field.name == POSITION else place.tensor(array)
             self._fields[field.name] = (
                 Ragged(values, place.tensor(offsets[field.name])) if field.ragged else values
             )
@@ -304,9 +314,13 @@ class Batch:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"
 
 
-def _gather(memory: Bytes, parts: list[Part], column: int, place: Placement) -> Bytes:
+def _runs_of(parts: list[Part], column: int) -> Runs:
     extents = np.array([part.extents[column] for part in parts], np.int64).reshape(-1, 2)
-    starts, sizes = extents[:, 0].copy(), extents[:, 1] - extents[:, 0]
+    return extents[:, 0].copy(), extents[:, 1] - extents[:, 0]
+
+
+def _gather(memory: Bytes, runs: Runs, place: Placement) -> Bytes:
+    starts, sizes = runs
     out = place.take(int(sizes.sum()))
     gather_runs(memory, starts, sizes, out)
     return out

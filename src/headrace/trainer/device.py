@@ -72,12 +72,20 @@ class Device:
     def digest(self, state: Any) -> int:
         return digest(state)
 
+    def own_digest(self, state: Any) -> int:
+        """Of what this process holds, with no teammate's help."""
+        return self.digest(state)
+
     def placement(self) -> Placement:
         """Where one batch's fields will be put."""
         return Placement()
 
     def share(self, memory: Bytes) -> None:
         """Vectors will now lie in this memory, and no longer in the last."""
+
+    def may_be_busy(self) -> bool:
+        """As `busy`, but all of a team have the same answer."""
+        return self.busy()
 
     def busy(self) -> bool:
         """Whether work that the user's code began is still going on, with this thread free."""

@@ -27,6 +27,11 @@ def is_on(way: str) -> bool:
     return way in named
 
 
+def is_on_a_gpu(tensor: torch.Tensor) -> bool:
+    """Tests have a CPU's tensors pass."""
+    return tensor.is_cuda
+
+
 def kernels_for(device: torch.device) -> Any:
     """The module `kernels`, or None. Plain PyTorch gives the same bits, so replicas need not agree on it."""
     return _built_for(device) if device.type == "cuda" and is_on("kernels") else None

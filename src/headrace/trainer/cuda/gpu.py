@@ -11,6 +11,7 @@ from itertools import groupby
 from typing import Any
 
 import msgspec
+import numpy as np
 import torch
 import xxhash
 from numpy.typing import NDArray
@@ -18,7 +19,7 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes, checksum
 from headrace.storage import snapshot
-from headrace.trainer.batch import Placement
+from headrace.trainer.batch import Placement, Runs
 from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.cuda.words import has_own_memory, word_of, words_of
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 
 ROW_WORDS = 1 << 12
 CHUNK_WORDS = 1 << 24  # a chunk needs 12 bytes a word of the GPU's memory
+LEAST_GATHERED_BYTES = 16 << 20  # the host gathers a smaller field in 2 ms, with no sample pinned
 KEYS = [xxhash.xxh3_64_intdigest(b"%d" % column) >> 1 | 1 for column in range(ROW_WORDS)]
 
 
@@ -40,14 +42,32 @@ class BatchUpload(Placement):
     A batch is served while the one before is being computed, so the copy is mostly over before anyone looks.
     """
 
-    def __init__(self, stream: torch.cuda.Stream) -> None:
-        self._stream = stream
+    def __init__(self, stream: torch.cuda.Stream, pinning: Pinning) -> None:
+        self._stream, self._pinning = stream, pinning
         # PyTorch would hand a source's memory out again, since it cannot tell that NumPy's view is of it.
-        self._flying: list[tuple[Tensor, Tensor]] = []
+        self._flying: list[tuple[Tensor | None, Tensor]] = []
         self._landed: Any = None
 
     def take(self, nbytes: int) -> Bytes:
         return torch.empty(nbytes, dtype=torch.uint8, device="cpu", pin_memory=True).numpy()
+
+    def gathered(self, memory: Bytes, runs: Runs, shape: tuple[int, ...], dtype: Any) -> Any:
+        """It waits for the kernel, since the stager may reuse that memory once the batch has been made."""
+        device, nbytes = self._pinning.device, int(runs[1].sum())
+        if nbytes < LEAST_GATHERED_BYTES or not fast.is_on("batches") or not fast.kernels_for(device):
+            return None
+        starts, sizes = (each[runs[1] > 0] for each in runs)
+        like, addresses = super().tensor(np.empty(0, dtype)), memory.ctypes.data + starts
+        are_words = isinstance(like, Tensor) and not ((addresses | sizes) % 4).any()
+        if not (are_words and self._pinning.pin_runs(memory, starts, sizes)):
+            return None
+        with torch.cuda.stream(self._stream):
+            target = torch.empty(nbytes, dtype=torch.uint8, device=device)
+            fast.kernels_for(device).gather(addresses, sizes, target)
+            self._landed = self._stream.record_event()
+        self._landed.synchronize()
+        self._flying.append((None, target))
+        return target.view(like.dtype).view(shape)
 
     def tensor(self, array: NDArray[Any]) -> Any:
         source = super().tensor(array)
@@ -144,14 +164,14 @@ class Gpu(Device):
     pins = True
 
     def __init__(self, device: torch.device) -> None:
-        self._device, self._digester, self._pinning = device, Digester(device), Pinning(device)
+        self._device, self._digester, self.pinning = device, Digester(device), Pinning(device)
 
     @cached_property
     def _side_stream(self) -> torch.cuda.Stream:
-        return torch.cuda.Stream(self._device)  # type: ignore[no-untyped-call]
+        return torch.cuda.Stream(self._device, priority=-1 if fast.is_on("batches") else 0)  # type: ignore[no-untyped-call]
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
-        return DeviceGradients(parameters, sparse, wire_dtype, self._pinning)
+        return DeviceGradients(parameters, sparse, wire_dtype, self.pinning)
 
     def writer(self, gradients: Gradients) -> GradientWriter:
         assert isinstance(gradients, DeviceGradients)
@@ -161,10 +181,10 @@ class Gpu(Device):
         return self._digester.digest(state)
 
     def placement(self) -> Placement:
-        return BatchUpload(self._side_stream)
+        return BatchUpload(self._side_stream, self.pinning)
 
     def share(self, memory: Bytes) -> None:
-        self._pinning.share(memory)
+        self.pinning.share(memory)
 
     def busy(self) -> bool:
         return not torch.cuda.current_stream(self._device).query()

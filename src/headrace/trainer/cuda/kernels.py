@@ -5,7 +5,7 @@ of the tensor's first program, its address and its length, and then whatever els
 here waits for the device. Only `fast.kernels_for` imports this, since a CPU's PyTorch comes with no Triton.
 """
 
-# mypy: allow-untyped-defs, allow-untyped-calls, allow-untyped-decorators
+# mypy: allow-untyped-defs, allow-incomplete-defs, allow-untyped-calls, allow-untyped-decorators
 
 from collections.abc import Sequence
 from typing import Any
@@ -31,7 +31,9 @@ def row_sums(tensors: Sequence[Tensor], word: torch.dtype, keys: Tensor) -> Tens
     programs = _whole(starts % width + lengths, width * TILES)
     table = _table(keys.device, programs, [tensor.data_ptr() for tensor in tensors], lengths, starts)
     sums = keys.new_zeros(_whole(int(stops[-1]), width))
-    _launch(_row_sums, programs.sum(), table, len(table), keys.new_empty(1, dtype=word), keys, sums, width, TILES)
+    _launch(
+        _row_sums, programs.sum(), table, len(table), keys.new_empty(1, dtype=word), keys, sums, width, TILES
+    )
     return sums
 
 
@@ -48,7 +50,9 @@ def keyed_sums(tensors: Sequence[Tensor], word: torch.dtype, keys: Sequence[tupl
 def gather(addresses: NDArray[np.int64], nbytes: NDArray[np.int64], out: Tensor) -> None:
     """`out` becomes these runs of 32-bit words, end to end. They may lie in the host's pinned memory."""
     lengths = nbytes // 4
-    table = _table(out.device, programs := _whole(lengths, TILE), addresses, lengths, lengths.cumsum() - lengths)
+    table = _table(
+        out.device, programs := _whole(lengths, TILE), addresses, lengths, lengths.cumsum() - lengths
+    )
     _launch(_gather, programs.sum(), table, len(table), out.view(torch.int32), TILE)
 
 
@@ -74,7 +78,9 @@ def _whole(length: Any, size: int) -> Any:
 
 
 def _table(device: torch.device, programs: NDArray[np.int64], *columns: Any) -> Tensor:
-    table = torch.empty((len(programs), ENTRIES.value), dtype=torch.int64, device="cpu", pin_memory=device.type == "cuda")
+    table = torch.empty(
+        (len(programs), ENTRIES.value), dtype=torch.int64, device="cpu", pin_memory=device.type == "cuda"
+    )
     for number, column in enumerate([programs.cumsum() - programs, *columns]):
         table.numpy()[:, number] = column
     return table.to(device, non_blocking=True)
@@ -176,7 +182,10 @@ def _mix(words):
 @triton.jit(do_not_specialize=["packed", "count", "seed"])
 def _pack(values, packed, count, seed: tl.int64, ranges, mantissas, blocks: tl.constexpr):
     """Line for line as `core/native/int8.py`."""
-    block, column = tl.program_id(0).to(tl.int64) * blocks + tl.arange(0, blocks), tl.arange(0, VALUES)[None, :]
+    block, column = (
+        tl.program_id(0).to(tl.int64) * blocks + tl.arange(0, blocks),
+        tl.arange(0, VALUES)[None, :],
+    )
     is_inside = block < count
     signed = _as_bits(tl.load(values + block[:, None] * VALUES + column, is_inside[:, None], 0))
     sizes = signed & SIZE
@@ -203,7 +212,10 @@ def _pack(values, packed, count, seed: tl.int64, ranges, mantissas, blocks: tl.c
 
 @triton.jit(do_not_specialize=["packed", "count"])
 def _widen(values, packed, count, steps, blocks: tl.constexpr):
-    block, column = tl.program_id(0).to(tl.int64) * blocks + tl.arange(0, blocks), tl.arange(0, VALUES)[None, :]
+    block, column = (
+        tl.program_id(0).to(tl.int64) * blocks + tl.arange(0, blocks),
+        tl.arange(0, VALUES)[None, :],
+    )
     is_inside, starts = (block < count)[:, None], (packed + block * ELEMENTS)[:, None]
     step = tl.load(starts + ELEMENTS - 1, is_inside, 0)
     codes = tl.load(starts.to(tl.pointer_type(tl.uint8)) + column, is_inside, 0).to(tl.int32)

@@ -2,8 +2,8 @@
 
 That memory is a sparse file as large as RAM, and vectors turn up anywhere in the part that is in use.
 So it is registered with CUDA a tract at a time, when a vector first lies there. One copy must not span
-two registrations. An upload is over when its call returns, since the stager may then reuse the memory.
-A download runs on a side stream, and whoever starts one must wait for its event before giving the memory up.
+two registrations. Copies that are only started run on side streams, one for each direction, and whoever
+starts one must wait for its event before giving the memory up.
 """
 
 import logging
@@ -34,25 +34,48 @@ class Pinning:
         self._refused = False
         self._api: Any = torch.get_device_module(device)  # a CPU has stand-ins for streams and events
         self._last_download: Any = None
+        self._last_upload: Any = None
+        self.shares = 0  # how many memories it has been given
 
     @cached_property
     def _side_stream(self) -> Any:
         return self._api.Stream(self.device)
 
+    @cached_property
+    def _upload_stream(self) -> Any:
+        return self._api.Stream(self.device)
+
     def share(self, memory: Bytes) -> None:
-        if self._last_download:
-            self._last_download.synchronize()
+        for event in filter(None, (self._last_download, self._last_upload)):
+            event.synchronize()
         while self._pinned:
             self._call("cudaHostUnregister", self._pinned.pop())
         self._memory = memory
+        self.shares += 1
+
+    def pin_runs(self, memory: Bytes, starts: NDArray[np.int64], sizes: NDArray[np.int64]) -> bool:
+        """Returns whether a kernel may read these parts of the memory. No size is 0."""
+        if memory is not self._memory or starts.min() < 0 or (starts + sizes).max() > len(memory):
+            return False
+        spans = {
+            *zip(
+                (starts // TRACT_BYTES).tolist(), ((starts + sizes - 1) // TRACT_BYTES).tolist(), strict=True
+            )
+        }
+        for first, last in spans:
+            self._pin_between(first * TRACT_BYTES, last * TRACT_BYTES + 1)
+        return not self._refused
 
     def pin(self, array: NDArray[Any]) -> None:
         """Register the tracts in which it lies, unless that has been done or it is not the stager's."""
-        base, size = self._memory.ctypes.data, len(self._memory)
-        start = array.ctypes.data - base
-        if 0 <= start < size and array.nbytes >= LEAST_BYTES:
-            for tract in range(start // TRACT_BYTES * TRACT_BYTES, start + array.nbytes, TRACT_BYTES):
-                self._pin(base + tract, min(TRACT_BYTES, size - tract))
+        start = array.ctypes.data - self._memory.ctypes.data
+        if 0 <= start < len(self._memory) and array.nbytes >= LEAST_BYTES:
+            self._pin_between(start, start + array.nbytes)
+
+    def event(self) -> Any:
+        """One that is done when the work that the current stream has now is."""
+        (event := self._api.Event()).record(self._api.current_stream(self.device))
+        return event
 
     def start_download(self, pairs: list[tuple[Tensor, NDArray[Any]]], extra: Tensor) -> tuple[Tensor, Any]:
         """Queue a copy of each tensor to its array, behind the work that the current stream has now.
@@ -72,7 +95,27 @@ class Pinning:
         self._last_download = done
         return copy, done
 
+    def note_upload_target(self, target: Tensor) -> None:
+        """Or its memory could be written while its last user is at work, and be handed out in mid-copy."""
+        if target.is_cuda:
+            self.event().wait(self._upload_stream)
+            target.record_stream(self._upload_stream)
+
+    def start_upload(self, pairs: list[tuple[Tensor, NDArray[Any]]], after: Any) -> Any:
+        """Queue a copy of each array to its tensor, behind this event if it is one. Returns their event."""
+        stream, done = self._upload_stream, self._api.Event()
+        if after:
+            after.wait(stream)
+        with self._api.stream(stream):
+            for target, source in pairs:
+                for on_device, on_host in self._pieces(target, source):
+                    on_device.copy_(on_host, non_blocking=True)
+            done.record(stream)
+        self._last_upload = done
+        return done
+
     def upload(self, source: NDArray[Any], target: Tensor) -> None:
+        """It is over when the call returns."""
         self.pin(source)
         for on_device, on_host in self._pieces(target, source):
             on_device.copy_(on_host)
@@ -85,6 +128,11 @@ class Pinning:
             stop = ((start + at) // TRACT_BYTES + 1) * TRACT_BYTES - start
             yield on_device[at:stop], on_host[at:stop]
             at = stop
+
+    def _pin_between(self, start: int, stop: int) -> None:
+        base, size = self._memory.ctypes.data, len(self._memory)
+        for tract in range(start // TRACT_BYTES * TRACT_BYTES, stop, TRACT_BYTES):
+            self._pin(base + tract, min(TRACT_BYTES, size - tract))
 
     def _pin(self, address: int, nbytes: int) -> None:
         if address in self._pinned or self._refused:

@@ -8,9 +8,10 @@ compares the gradients with that copy, and one number comes back to the host.
 
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from numpy.typing import NDArray
@@ -18,48 +19,128 @@ from torch import Tensor
 
 from headrace.core.native import int8
 from headrace.trainer.cuda import fast
+from headrace.trainer.cuda.arriving import ArrivingMean
 from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.gradients.gradients import Gradients
 
 NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 
-GROUP_VALUES = 4 << 20  # gradients are handled in groups of about this size, which bounds the temporaries
+GROUP_VALUES = 4 << 20  # gradients are handled in groups of at least this size, unless fewer are ready
+GROUPS = 8  # and of at most such a part of the model, which bounds the temporaries
+LEAST_SENT_VALUES = 2 << 20
+
+
+class Run(NamedTuple):
+    """Values that are neighbours both in the vector and on the device, and so need only one copy."""
+
+    in_vector: range
+    on_device: range
 
 
 class DeviceGradients(Gradients):
     """`Gradients` on a GPU: the vector has a copy there, in which it is weighted, checked and rounded."""
 
     def __init__(
-        self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, pinning: Pinning
+        self,
+        parameters: list[Tensor],
+        sparse: set[Tensor],
+        wire_dtype: str,
+        pinning: Pinning,
+        held: Sequence[int] | None = None,
     ) -> None:
+        """A teammate's copy has only the parameters whose numbers are in `held`, in that order."""
         super().__init__(parameters, sparse, wire_dtype, pinning.device)
         self.pinning = pinning
-        self.flat = torch.zeros(self.count, dtype=self.torch_dtype, device=pinning.device)
-        self.views = self._views_of(self.flat)
+        self._runs: dict[int, Run] = {}  # of each parameter that is held, with its padding
+        count = 0
+        for number in range(len(parameters)) if held is None else held:
+            place = self.padded(self.places[number])
+            self._runs[number] = Run(place, range(count, count := count + len(place)))
+        self.flat = torch.zeros(count, dtype=self.torch_dtype, device=pinning.device)
+        self.views = {number: self.view_of(number, self.flat) for number in self._runs}
         self.wire = torch.empty_like(self.flat, dtype=torch.bfloat16) if self.pairs else self.flat
         if self.blocks:
-            self.wire = torch.empty(self.blocks * int8.ELEMENTS, dtype=torch.int32, device=pinning.device)
+            self.wire = self.flat.new_empty(self.entries(range(count)).stop, dtype=torch.int32)
             self._packer = DeviceBlocks(pinning.device)
+        self._held_values = sum(len(self.places[number]) for number in self._runs)
+        self._has_few_groups = fast.is_on("groups")
+        self.group_values = max(GROUP_VALUES, count // GROUPS if self._has_few_groups else 0)
+        self._is_whole = held is None
+        self.hears_means = self._is_whole and fast.is_on("means")
+        self._arriving = ArrivingMean(self.wire, pinning) if self.hears_means else None
+        self._update: tuple[int, object] = 0, None  # the token and the decision of the one under way
 
-    def narrow(self, values: range, seed: int) -> Tensor:
+    def view_of(self, number: int, flat: Tensor) -> Tensor:
+        shape, strides, _ = self._placings[number]
+        return flat.as_strided(shape, strides, self._runs[number].on_device.start)
+
+    def grad_in(self, number: int, flat: Tensor) -> Tensor:
+        return self._fitted(number, self.view_of(number, flat))
+
+    def runs_of(self, numbers: Iterable[int]) -> list[Run]:
+        runs: list[Run] = []
+        for run in sorted((self._runs[number] for number in numbers), key=lambda run: run.on_device.start):
+            if runs and [each.stop for each in runs[-1]] == [each.start for each in run]:
+                run = Run(*(range(a.start, b.stop) for a, b in zip(runs.pop(), run, strict=True)))
+            runs.append(run)
+        return runs
+
+    def least_to_send(self, sent_bytes: int) -> int:
+        """Each group holds up the thread that launches the pass. The last are exposed, and so smaller."""
+        left = self._held_values - sent_bytes // self.value_bytes
+        values = min(left, max(LEAST_SENT_VALUES, min(self._held_values // GROUPS, left // 2)))
+        return values * self.value_bytes if self._has_few_groups else 0
+
+    def narrow(self, run: Run, seed: int) -> Tensor:
         """These values of the device's vector, as they travel."""
-        source, out = self.flat[values.start : values.stop], self.wire[self.entries(values)]
+        source, out = (
+            self.flat[run.on_device.start : run.on_device.stop],
+            self.wire[self.entries(run.on_device)],
+        )
         if self.blocks:
-            self._packer.pack(source, out, seed + values.start // int8.VALUES)
+            self._packer.pack(source, out, seed + run.in_vector.start // int8.VALUES)
         elif self.pairs:
             out.copy_(source)
         return out
 
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        if self._arriving:
+            size = vector.itemsize
+            self._arriving.hear(
+                token, self.values_in(vector), [range(size * lo, size * hi) for lo, hi in ranges]
+            )
+
+    @contextmanager
+    def applying(self, token: int, decision: object) -> Iterator[None]:
+        try:
+            self._update = token, decision
+            yield
+        finally:
+            self._update = 0, None
+
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
-        self.pinning.upload(self.values_in(mean), self.wire)
+        self.take_mean(mean)
+        if clip_norm is not None and (scale := clip_norm / (norm(self.flat) + 1e-6)) < 1:
+            self.flat.mul_(scale)
+        self._hand_out(mean, self.flat if read_only else self.flat.clone())
+
+    def take_mean(self, mean: NDArray[Any]) -> None:
+        """The device's vector becomes the mean. The stager may reuse its memory once this has returned."""
+        values = self.values_in(mean)
+        if self._arriving:
+            self._arriving.take(values, *self._update, self.wire)
+        elif self._is_whole:
+            self.pinning.upload(values, self.wire)
+        else:
+            runs = self.runs_of(self._runs)
+            pairs = [(self.wire[self.entries(own)], values[self.entries(place)]) for place, own in runs]
+            self.pinning.pin(values)
+            self.pinning.start_upload(pairs, after=self.pinning.event()).synchronize()
         if self.blocks:
             self._packer.widen(self.wire, self.flat)
         elif self.pairs:
             self.flat.copy_(self.wire)
-        if clip_norm is not None and (scale := clip_norm / (norm(self.flat) + 1e-6)) < 1:
-            self.flat.mul_(scale)
-        self._hand_out(mean, self.flat if read_only else self.flat.clone())
 
 
 def norm(values: Tensor) -> float:
@@ -112,7 +193,8 @@ class DeviceWriter:
     def landed(self, wait: bool) -> Iterator[range]:
         """A group that is not finite is not yielded, nor are later ones, so `finish` writes them again."""
         while self._copies and (wait or self._copies[0].done.query()):
-            self._copies[0].done.synchronize()
+            if wait:
+                self._copies[0].done.synchronize()
             copy = self._copies.popleft()
             self.finite = self.finite and self._gradients.can_sum(float(copy.largest))
             if self.finite:
@@ -140,7 +222,7 @@ class DeviceWriter:
         if self._probe_passed is not None:
             return self._probe_passed
         gradients, factors = self._gradients, self._remembered
-        if any((factor is None) != (gradients.parameters[n].grad is None) for n, factor in factors.items()):
+        if any((factor is None) != (gradients.grad_of(n) is None) for n, factor in factors.items()):
             return False
         given = {number: factor for number, factor in factors.items() if factor is not None}
         differences: list[Tensor] = []
@@ -170,11 +252,13 @@ class DeviceWriter:
     def _start(self, numbers: list[int], vector: NDArray[Any], samples: int, remember: bool) -> None:
         gradients, factors = self._gradients, self._weigh(numbers, samples)
         values = gradients.values_in(vector)
-        runs = _runs([gradients.padded(gradients.places[number]) for number in numbers])
-        norms = torch._foreach_norm([gradients.flat[run.start : run.stop] for run in runs], math.inf)
+        runs = gradients.runs_of(numbers)
+        norms = torch._foreach_norm([gradients.flat[own.start : own.stop] for _, own in runs], math.inf)
         largest = torch.stack(norms).max()
         gradients.pinning.pin(values)  # a copy into memory that is not pinned would hold up the host
-        pieces = [(gradients.narrow(run, self._seed), values[gradients.entries(run)]) for run in runs]
+        pieces = [
+            (gradients.narrow(run, self._seed), values[gradients.entries(run.in_vector)]) for run in runs
+        ]
         largest, done = gradients.pinning.start_download(pieces, largest)
         self._copies.append(_Copy(factors if remember else {}, numbers, largest, done))
 
@@ -185,17 +269,8 @@ def _groups(gradients: DeviceGradients, numbers: list[int]) -> Iterator[list[int
     for number in numbers:
         group.append(number)
         size += len(gradients.places[number])
-        if size >= GROUP_VALUES:
+        if size >= gradients.group_values:
             yield group
             group, size = [], 0
     if group:
         yield group
-
-
-def _runs(places: list[range]) -> list[range]:
-    """Join neighbouring ranges, so that they need only one copy."""
-    runs: list[range] = []
-    for place in sorted(places, key=lambda place: place.start):
-        start = runs.pop().start if runs and runs[-1].stop == place.start else place.start
-        runs.append(range(start, place.stop))
-    return runs

@@ -18,6 +18,7 @@ import random
 import warnings
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -51,6 +52,8 @@ class MeanReader(NamedTuple):
 
 
 class Gradients:
+    hears_means = False  # it has a use for `mean_ready`
+
     def __init__(
         self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, device: torch.device = HOST
     ) -> None:
@@ -164,6 +167,17 @@ class Gradients:
         """The spare half of the last pair, if there is one."""
         vector[: self.pairs].view(np.uint16)[self.count :] = 0
 
+    def least_to_send(self, sent_bytes: int) -> int:
+        """How many bytes hooks should gather before they write, when they have written so many."""
+        return 0
+
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        """See `interfaces.Replica.mean_ready`."""
+
+    def applying(self, token: int, decision: object) -> AbstractContextManager[None]:
+        """Surrounds an update, whose token says whether `install` may use what `mean_ready` heard."""
+        return nullcontext()
+
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
         """Make the mean the parameters' gradients.
 
@@ -252,9 +266,6 @@ class Gradients:
         room = self._copy[:]  # a new view, which lives for as long as a gradient that was made from it
         self._lent = weakref.ref(room)
         return room
-
-    def _views_of(self, flat: Tensor) -> list[Tensor]:
-        return [flat.as_strided(*placing) for placing in self._placings]
 
     def _hand_out(self, mean: NDArray[Any], flat: Tensor, to: list[Tensor] | None = None) -> None:
         """The views are made anew each time: if we kept them, we could not tell when others do."""

@@ -157,7 +157,7 @@ class _Pending:
         self.fired = [0] * len(gradients.parameters)
         self.has_fired = False
         self.ready: list[int] = []  # expected to be final, and not written yet
-        self.ready_bytes = 0
+        self.ready_bytes = self.sent_bytes = 0
         self.slot: tuple[NDArray[Any], int] | None = None  # what the hooks have written to
         self.finished = self.judged = False
         self.discarded = False  # after a hook had fired, so this step says nothing about the loop's habits
@@ -264,12 +264,13 @@ class GradientStream:
         pending.ready_bytes += (
             sum(len(self._gradients.places[n]) for n in final) * self._gradients.value_bytes
         )
-        if pending.ready_bytes < LEAST_BYTES:
+        if pending.ready_bytes < max(LEAST_BYTES, self._gradients.least_to_send(pending.sent_bytes)):
             return
         with signals.held():  # a handler's `close` would give the slot back while it is being written
             slot = pending.sink.slot()
             if slot is None or pending.discarded or pending is not self._pending:  # the sink called back
                 return
+            pending.sent_bytes += pending.ready_bytes
             numbers, pending.ready, pending.ready_bytes, pending.slot = pending.ready, [], 0, slot
             with self.recorder.span("hook's write"):
                 pending.announcer.announce(pending.writer.stream(numbers, *slot))

@@ -120,11 +120,11 @@ class StagerLink:
         if self._connection and (received := self._read(LOOK_UP_S)):
             self.deferred.append(received)
 
-    def poll(self, urgent: Any = Slot | MeanArrived) -> None:
+    def poll(self, urgent: Any = Slot | MeanArrived, in_lockstep: bool = False) -> None:
         """From a hook in the backward pass: handle what has come about this gradient, and nothing else.
 
         Other messages are left until the gradient is submitted, since an update would clear it. So is a
-        broken link, which the next read finds again.
+        broken link, which the next read finds again. A team handles messages only `in_lockstep`.
         """
         if not (self._access.is_own_process and self._access.lock.acquire(blocking=False)):
             return
@@ -133,8 +133,10 @@ class StagerLink:
                 if self._connection and (slots := self._parts.team.look_ahead()) is not None:
                     for slot in slots:
                         self._driver.use_early(slot)
-                    return
-                self._driver.answer_early()
+                    if not in_lockstep:
+                        return
+                else:
+                    self._driver.answer_early()
                 while self._connection and (received := self._connection.receive(0.0)):
                     if isinstance(received[0], urgent):
                         self._driver.on_message(*received)
@@ -148,6 +150,7 @@ class StagerLink:
         for received in [received for received in self.deferred if isinstance(received[0], BatchRef)]:
             self.deferred.remove(received)
             self._driver.on_message(*received)
+        self.poll(Slot | MeanArrived | BatchRef, in_lockstep=True)
         while self._connection and (self._parts.replica.poll_hooks() or self._device.busy()):
             self.poll(Slot | MeanArrived | BatchRef)
 

@@ -296,7 +296,7 @@ class Trainer:
             replica.state.extras.refuse_change()
             batch._require_mask()
             self._team.complete_gradient(batch)
-        if replica.device.busy():
+        if replica.device.may_be_busy():
             with leaving.loop_call():
                 self._link.serve_device()
         value = number_in(loss)

@@ -3,6 +3,7 @@
 What a step hook draws must be alike on every replica (P3). But PyTorch's CPU generator belongs to the whole
 process, and any other thread may be drawing from it. Seeding it for the update, and winding it back, would
 give that thread the same numbers twice. So it is never touched: the update's draws are sent elsewhere.
+The same goes for each GPU's generator.
 
 That takes a dispatch mode, under which PyTorch rounds some results otherwise, and does not count some writes.
 So it is lifted for each call that is known not to draw. What is not seen as a call, as TorchScript and
@@ -13,7 +14,7 @@ import re
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache, reduce
+from functools import cache, cached_property, reduce
 from operator import or_
 from typing import Any
 
@@ -30,6 +31,7 @@ from torch.utils._python_dispatch import (
 from torch.utils._pytree import tree_leaves
 
 from headrace.core.columns import checksum
+from headrace.trainer.cuda import fast
 from headrace.trainer.team.tensors import is_distributed
 
 _CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
@@ -41,20 +43,38 @@ _DRAWING = re.compile(
 )
 # The modules of operators that are not PyTorch's own, and so may draw with no tag.
 _EXTENSIONS = re.compile(r"torch\._ops\.(?!(aten|prims?|profiler|inductor|_dtensor|.*c10d.*)$).+")
-_by_thread: dict[int, torch.Generator] = {}
+_by_thread: dict[int, "_Generators"] = {}
 _lock = threading.RLock()
+
+
+class _Generators:
+    def __init__(self, cpu: torch.Generator) -> None:
+        self.cpu = cpu
+        self._gpus_seed = checksum(b"gpu %d" % cpu.initial_seed())
+
+    @cached_property
+    def gpus(self) -> tuple[torch.Generator, ...]:
+        """All have one seed, since replicas are on different GPUs. Empty if their draws are left alone."""
+        count = torch.cuda.device_count() if fast.is_on("draws") else 0
+        return tuple(torch.Generator(f"cuda:{n}").manual_seed(self._gpus_seed) for n in range(count))
+
+    def on(self, device: torch.device | None) -> torch.Generator | None:
+        if device and device.type == "cuda" and self.gpus:
+            return self.gpus[torch.cuda.current_device() if device.index is None else device.index]
+        return self.cpu if device and device.type == "cpu" else None
 
 
 @contextmanager
 def drawing_from(generator: torch.Generator) -> Iterator[None]:
-    """In place of PyTorch's CPU generator, also for `manual_seed`, `fork_rng` and the like."""
+    """In place of PyTorch's generators, also for `manual_seed`, `fork_rng` and the like."""
+    generators = _Generators(generator)
     try:
         with _lock:
-            _by_thread[threading.get_ident()] = generator
+            _by_thread[threading.get_ident()] = generators
             vars(torch.random)["default_generator"] = _ThreadsGenerator()
             for module, (_, kind) in _MODULE_KINDS.items():
                 module.__class__ = kind
-        with _Redirection(generator), _PlainCalls():
+        with _Redirection(generators), _PlainCalls():
             yield
     finally:
         with _lock:
@@ -66,13 +86,26 @@ def drawing_from(generator: torch.Generator) -> Iterator[None]:
 
 
 def _threads_generator(_: object) -> Any:
-    return _by_thread.get(threading.get_ident(), _DEFAULT)
+    return own.cpu if (own := _by_thread.get(threading.get_ident())) else _DEFAULT
+
+
+def _threads_gpu_generators(_: object) -> Any:
+    defaults, own = vars(torch.cuda)["default_generators"], _by_thread.get(threading.get_ident())
+    return (defaults and own and own.gpus) or defaults  # there are none until CUDA has started
+
+
+def _set_gpu_generators(_: object, defaults: Any) -> None:
+    vars(torch.cuda)["default_generators"] = defaults
 
 
 # Each module's own class, and one in which a script that asks for the generator gets its thread's.
 _MODULE_KINDS = {
-    each: (type(each), type("module", (type(each),), {"default_generator": property(_threads_generator)}))
-    for each in (torch, torch.random)
+    module: (type(module), type("module", (type(module),), attributes))
+    for module, attributes in [
+        (torch, {"default_generator": property(_threads_generator)}),
+        (torch.random, {"default_generator": property(_threads_generator)}),
+        (torch.cuda, {"default_generators": property(_threads_gpu_generators, _set_gpu_generators)}),
+    ]
 }
 
 
@@ -111,9 +144,9 @@ class _Redirection(TorchDispatchMode):
 
     supports_higher_order_operators = True
 
-    def __init__(self, generator: torch.Generator, is_for_a_shard: bool = False) -> None:
+    def __init__(self, generators: _Generators, is_for_a_shard: bool = False) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._generator, self._is_for_a_shard = generator, is_for_a_shard
+        self._generators, self._is_for_a_shard = generators, is_for_a_shard
 
     def __enter__(self) -> None:
         _push_mode(self)  # PyTorch's own way also sets flags, which are the whole process's
@@ -132,10 +165,11 @@ class _Redirection(TorchDispatchMode):
         if isinstance(operator, torch._ops.OpOverload):
             _count_writes(operator, args)
         is_tagged = torch.Tag.nondeterministic_seeded in getattr(operator, "tags", ())
-        if not (is_tagged or _EXTENSIONS.fullmatch(operator.__module__)) or not _is_on_cpu(args, kwargs):
+        may_draw = is_tagged or _EXTENSIONS.fullmatch(operator.__module__)
+        if not may_draw or (own := self._generators.on(_device_of(args, kwargs))) is None:
             return operator(*args, **kwargs)
         if not self._is_for_a_shard and (sharded := [*filter(is_distributed, args)]):
-            with _Redirection(self._generator_for(sharded[0]), is_for_a_shard=True):
+            with _Redirection(_Generators(self._generator_for(sharded[0])), is_for_a_shard=True):
                 return operator(*args, **kwargs)
         if types:  # such as a DTensor, which then makes the same call on its own part
             return NotImplemented
@@ -144,8 +178,9 @@ class _Redirection(TorchDispatchMode):
             with self:
                 return operator.redispatch(_backends(args, kwargs), *args, **kwargs)
         named = dict(zip(names, args, strict=False)) | kwargs
-        if (given := named.get("generator")) is None or given._cdata == _DEFAULT._cdata:
-            named["generator"] = self._generator
+        defaults = _DEFAULT, *vars(torch.cuda)["default_generators"]
+        if (given := named.get("generator")) is None or any(given._cdata == each._cdata for each in defaults):
+            named["generator"] = own
         args = [named.pop(name) for name in names[: len(args)]]
         return operator(*args, **named)
 
@@ -153,7 +188,7 @@ class _Redirection(TorchDispatchMode):
         """Each shard of a DTensor gets other numbers, and each copy of a shard the same."""
         places = zip(tensor.device_mesh.get_coordinate(), tensor.placements, strict=True)
         shard = [place for place, placement in places if not placement.is_replicate()]
-        drawn = torch.randint(1 << 62, (), generator=self._generator, device="cpu").item()
+        drawn = torch.randint(1 << 62, (), generator=self._generators.cpu, device="cpu").item()
         return torch.Generator().manual_seed(checksum(repr([drawn, shard]).encode()))
 
 
@@ -170,8 +205,8 @@ def _count_writes(operator: Any, args: Any) -> None:
             torch.autograd.graph.increment_version([*filter(torch.is_tensor, tree_leaves(value))])
 
 
-def _is_on_cpu(args: Any, kwargs: Any) -> bool:
+def _device_of(args: Any, kwargs: Any) -> torch.device | None:
     if any(isinstance(each, FakeTensor) for each in args):  # with which a DTensor works shapes out
-        return False
+        return None
     devices = [kwargs.get("device"), *(each.device for each in args if isinstance(each, torch.Tensor))]
-    return next((device.type for device in devices if device), "cpu") == "cpu"
+    return next(filter(None, devices), torch.device("cpu"))

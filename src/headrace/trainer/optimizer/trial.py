@@ -18,6 +18,7 @@ from torch import Tensor
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
+from headrace.trainer.cuda.held_state import HeldState, views_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.optimizer import optimizing
@@ -47,9 +48,9 @@ class Tried(Protocol):
     state: WholeState
     state_bytes: int
 
-    def save(self) -> Bytes | bytes: ...
+    def hold(self) -> Bytes | bytes | HeldState: ...
 
-    def load(self, data: Bytes | bytes) -> None: ...
+    def load(self, data: Bytes | bytes | HeldState) -> None: ...
 
 
 class Trial:
@@ -57,15 +58,20 @@ class Trial:
         self._replica, self._stepping, self._gradients = replica, stepping, stepping.gradients
         self._optimizer, self._parameters = stepping.optimizer, stepping.parameters
         self.unsaved = UnsavedState(stepping)
+        self._known: NDArray[Any] | None = None  # kept between steps, where the host holds no saved state
 
     def fingerprint(self) -> int:
         """Run the trial, and leave everything as it was found."""
         optimizing.wake_vector_math()
         grads = [parameter.grad for parameter in self._parameters]
-        digests, original = self._replica.state.contents.digests(), self._replica.save()
+        contents, original = self._replica.state.contents, self._replica.hold()
+        is_held = isinstance(original, HeldState)
+        digest = self._replica.device.own_digest if is_held else snapshot.digest
+        digests = contents.digests(digest)
         name, unsaved = type(self._optimizer).__name__, self.unsaved
         with self._leaving_no_trace(), self._first_tensors_put_back(original):
             try:
+                self._known = self._known_values() if is_held and not self._gradients.blocks else None
                 direct = self._trial(reload=False)
                 unsaved.note_first_trial()
                 self._replica.load(original)
@@ -77,10 +83,11 @@ class Trial:
                 advice = TRAIN_FIRST if optimizing.needs_eval(self._optimizer) else NO_CLOSURE
                 raise HeadraceError(f"A trial step of {name} failed ({error}): {advice}") from error
             finally:
+                self._known = None
                 self._replica.load(original)
                 for parameter, grad in zip(self._parameters, grads, strict=True):
                     parameter.grad = grad
-            self._replica.state.contents.require_back(digests)
+            contents.require_back(digests, digest)
         if direct != reloaded:
             raise HeadraceError(
                 f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
@@ -112,10 +119,10 @@ class Trial:
             yield
 
     @contextmanager
-    def _first_tensors_put_back(self, original: Bytes | bytes) -> Iterator[None]:
+    def _first_tensors_put_back(self, original: Bytes | bytes | HeldState) -> Iterator[None]:
         """A load gives the optimizer new ones, but the script may share these, such as a mask."""
         state = self._stepping.state()
-        saved = snapshot.views(original, like=state)
+        saved = views_of(original, like=state)
         pairs = [
             (local(own).data, local(value))
             for part in ("optimizer", "scheduler")
@@ -138,7 +145,7 @@ class Trial:
         self._stepping.clear_gradients()
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
-                self._replica.state_bytes = len(saved := self._replica.save())
+                self._replica.state_bytes = len(saved := self._replica.hold())
                 self._replica.load(saved)
                 del saved
             self._stepping.step_optimizer(self._known_mean(step))
@@ -156,18 +163,18 @@ class Trial:
         known = np.frombuffer(mmap.mmap(-1, length * dtype.itemsize, mmap.MAP_PRIVATE), dtype)
         for read in self._gradients.elements_read(length):
             part = known[read.start : read.stop + TRIAL_STEPS]
-            part[:] = np.resize(np.roll(_PATTERN, -read.start), len(part))
+            _repeat_into(part, np.roll(_PATTERN, -read.start))
         return known
 
     def _known_mean(self, shift: int = 0) -> NDArray[Any]:
         """The pattern is a mean as it stands, except on an int8 wire."""
         gradients = self._gradients
         if not gradients.blocks:
-            return self._known_values()[shift:]
+            return (self._known_values() if self._known is None else self._known)[shift:]
         mean = np.zeros(gradients.elements, gradients.dtype)
         gradients.flags_in(mean)[:] = 1
         for place in gradients.places:
-            values = np.resize(np.roll(_PATTERN, -place.start - shift), len(place))
+            _repeat_into(values := np.empty(len(place), np.float32), np.roll(_PATTERN, -place.start - shift))
             gradients.write(values, 1, mean, place.start, seed=0)
         return mean
 
@@ -178,4 +185,11 @@ def _dense_in(state: Any) -> list[Tensor]:
 
 def _fill(tensor: Tensor, pattern: NDArray[Any]) -> None:
     real = as_real(local(tensor).detach())
-    real.copy_(torch.from_numpy(np.resize(pattern, real.numel())).view(real.shape))
+    repeated = torch.from_numpy(pattern).to(real.device).repeat(real.numel() // len(pattern) + 1)
+    real.copy_(repeated[: real.numel()].view(real.shape))
+
+
+def _repeat_into(out: NDArray[Any], pattern: NDArray[Any]) -> None:
+    whole = len(out) - len(out) % len(pattern)
+    out[:whole].reshape(-1, len(pattern))[:] = pattern
+    out[whole:] = pattern[: len(out) - whole]

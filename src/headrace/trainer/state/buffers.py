@@ -77,7 +77,7 @@ class Statistic(Buffer):
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
         """`narrow` says that the vector is float32."""
         super().__init__(name, module, key, tensor)
-        self._home = tensor
+        self.home = tensor
         self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
         self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
@@ -88,6 +88,7 @@ class Statistic(Buffer):
         self._senders_at = self._lanes * self._count
         self.elements = self._senders_at + (0 if self._whole else self._count)
         self._has_warned = False
+        self.fetched: Tensor | None = None  # a copy of `current` on the host, while that cannot change
 
     @property
     def current(self) -> Tensor:
@@ -95,9 +96,14 @@ class Statistic(Buffer):
             raise HeadraceError(f"The buffer {self.name} became floating: register it so, as 0.0 and not 0.")
         return tensor
 
+    @property
+    def present(self) -> Tensor:
+        """The values of `current`, to be read on the host."""
+        return self.current if self.fetched is None else self.fetched
+
     def write(self, out: NDArray[Any], samples: int) -> bool:
         """Returns whether what was written can be summed."""
-        now, before = self._wide(self.current), self._wide(self.settled)
+        now, before = self._wide(self.present), self._wide(self.settled)
         out[:] = 0
         if now.tobytes() == before.tobytes():
             return True
@@ -136,14 +142,14 @@ class Statistic(Buffer):
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
 
     def revert(self) -> None:
-        self._home.data.copy_(self.settled)
-        self.replace(self._home)
+        self.home.data.copy_(self.settled)
+        self.replace(self.home)
 
     def settle(self) -> None:
-        self.settled.copy_(self.current.detach())
+        self.settled.copy_(self.present.detach())
 
     def has_changed(self) -> bool:
-        return self._wide(self.current).tobytes() != self._wide(self.settled).tobytes()
+        return self._wide(self.present).tobytes() != self._wide(self.settled).tobytes()
 
     def _weight(self) -> float:
         """How much this trainer's change counts, beside its number of samples."""
@@ -181,12 +187,12 @@ class Count(Statistic):
     def weight_of_moments(self) -> float:
         """As a multiple of the version's count, so that it stays near 1."""
         before = float(self.settled)
-        weight = max(float(self.current), before) / max(before, 1)
+        weight = max(float(self.present), before) / max(before, 1)
         return weight or float(any(moment.has_changed() for moment in self.moments))  # as if set by hand
 
     def centre(self, share: float) -> tuple[float, NDArray[Any]]:
         """This trainer's weight in its team's mean, and its own mean."""
-        return share * self.weight_of_moments(), self._wide(self.moments[0].current)
+        return share * self.weight_of_moments(), self._wide(self.moments[0].present)
 
     def centre_among(self, centres: Sequence[tuple[float, NDArray[Any]]]) -> None:
         """Takes the moments about the team's mean, or the spread between its trainers would be lost."""
@@ -198,7 +204,7 @@ class Count(Statistic):
             mean.copy_(common)
 
     def write(self, out: NDArray[Any], samples: int) -> bool:
-        out[: self._senders_at] = self._into_lanes(self._wide(self.current) - self._wide(self.settled))
+        out[: self._senders_at] = self._into_lanes(self._wide(self.present) - self._wide(self.settled))
         out[: self._senders_at] *= samples
         out[self._senders_at] = self.weight_of_moments() * samples
         return bool(np.isfinite(out).all())
@@ -255,7 +261,7 @@ class Extreme(Statistic):
         pass
 
     def records(self) -> list[tuple[int, float]]:
-        now, before = self._signed(self.current), self._signed(self.settled)
+        now, before = self._signed(self.present), self._signed(self.settled)
         is_sent = (now > before) | (now < before)
         if self._may_fall():  # then a peer's lesser value must not win over one that has stayed
             is_sent |= now > -np.inf
@@ -286,4 +292,4 @@ class RunningExtreme(Extreme):
         self._counted = count
 
     def _may_fall(self) -> bool:
-        return float(self._counted.current) < float(self._counted.settled)
+        return float(self._counted.present) < float(self._counted.settled)

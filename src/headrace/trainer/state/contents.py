@@ -69,12 +69,12 @@ class ModelContents:
             if name in saved:
                 value.write(saved[name])
 
-    def digests(self) -> dict[str, int]:
-        return {name: _digest(value) for name, value in self.present().items()}
+    def digests(self, digest: Callable[[Any], int]) -> dict[str, int]:
+        return {name: digest(local(value)) for name, value in self.present().items()}
 
-    def require_back(self, digests: dict[str, int]) -> None:
+    def require_back(self, digests: dict[str, int], digest: Callable[[Any], int]) -> None:
         """After a save, a change and a load."""
-        if lost := [name for name, digest in self.digests().items() if digest != digests[name]]:
+        if lost := [name for name, now in self.digests(digest).items() if now != digests[name]]:
             raise HeadraceError(
                 f"The model's {lost[0]} does not come back as it was when it is saved and loaded, so no "
                 "checkpoint could be resumed: have load_state_dict and set_extra_state restore it exactly."
@@ -124,7 +124,3 @@ def _is_as_pytorch_saves(model: nn.Module, name: str, unwrapped: Callable[[str],
 
 def _are_equal(one: Any, other: Any) -> bool:
     return snapshot.are_equal(local(one), local(other))
-
-
-def _digest(value: Any) -> int:
-    return snapshot.digest(local(value))

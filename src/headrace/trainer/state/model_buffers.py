@@ -7,7 +7,8 @@ are statistics, and those that the script names, each with its *reduction*: a me
 Any other is *fixed*: it is in the digest, and in no round.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -20,6 +21,7 @@ from torch.nn.utils.spectral_norm import SpectralNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import Maxima
+from headrace.trainer.cuda import flat
 from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, RunningExtreme, Statistic
 from headrace.trainer.state.normalization import RunningNorm
 from headrace.trainer.team.tensors import is_distributed
@@ -92,11 +94,13 @@ class ModelBuffers:
     def write(self, part: NDArray[Any], samples: int) -> bool:
         """Writes what this batch did into the statistics' part of a vector. False if it can't be summed."""
         placed = zip(self.statistics, self._places, strict=True)
-        return all(statistic.write(part[place], samples) for statistic, place in placed)
+        with _fetched(self.statistics):
+            return all(statistic.write(part[place], samples) for statistic, place in placed)
 
     def new_records(self) -> Maxima:
         """The values of the model's maxima and minima that the next version must choose among."""
-        return tuple(record for extreme in self._extremes() for record in extreme.records())
+        with _fetched(self.statistics if (extremes := self._extremes()) else []):
+            return tuple(record for extreme in extremes for record in extreme.records())
 
     def advance(self, mean: NDArray[Any], maxima: Maxima) -> None:
         """Moves the version's statistics on. The model has them after `revert`."""
@@ -106,16 +110,23 @@ class ModelBuffers:
             extreme.take_records(maxima)
 
     def revert(self) -> None:
+        if are_far := flat.are_far(homes := [statistic.home for statistic in self.statistics]):
+            flat.upload(homes, [statistic.settled for statistic in self.statistics])
         for statistic in self.statistics:
-            statistic.revert()
+            statistic.replace(statistic.home) if are_far else statistic.revert()
 
     def settle(self) -> None:
-        for buffer in self._all:
-            buffer.settle()
+        with _fetched(self.statistics):
+            for buffer in self._all:
+                buffer.settle()
+
+    def first_changed(self) -> Statistic | None:
+        with _fetched(self.statistics):
+            return next((each for each in self.statistics if each.has_changed()), None)
 
     def refuse_changed_statistic(self) -> None:
         """For when no gradient will carry a change, so that the next update would undo it."""
-        if changed := next((each for each in self.statistics if each.has_changed()), None):
+        if changed := self.first_changed():
             raise HeadraceError(
                 f"The statistic {changed.name} was changed with no step to share that change, so it would be "
                 "lost: call model.eval() for a forward pass that is not trained on, and set statistics "
@@ -132,6 +143,21 @@ class ModelBuffers:
                 "Otherwise set it before the loop (under Lightning, in `setup`) or in "
                 "Trainer(after_step=...), or register it with persistent=False."
             )
+
+
+@contextmanager
+def _fetched(statistics: Sequence[Statistic]) -> Iterator[None]:
+    """In the block, those on a GPU are read from one copy."""
+    try:
+        if flat.are_far([statistic.home for statistic in statistics]):
+            for statistic, copy in zip(
+                statistics, flat.download([s.current for s in statistics]), strict=True
+            ):
+                statistic.fetched = copy
+        yield
+    finally:
+        for statistic in statistics:
+            statistic.fetched = None
 
 
 def _named_by(patterns: Mapping[str, str], names: list[str]) -> dict[str, str]:

@@ -31,6 +31,8 @@ from headrace.core.stored.records import Decision
 from headrace.core.transfer.chunks import WHOLE, Share
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.cuda.held_state import HeldState
+from headrace.trainer.cuda.saving import DeviceSaving
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.gradients.stray_scalers import StrayScalers
@@ -110,7 +112,7 @@ class TorchReplica:
             self.early = EarlySweep(optimizer, gradients)
         elif step_ahead:
             log.warning(NOT_AHEAD)
-        self.hears_means = self.early is not None
+        self.hears_means = self.early is not None or gradients.hears_means
         self.spec = ModelSpec(
             self.state.buffers.end,
             "float64" if gradients.dtype == np.float64 else "float32",
@@ -179,7 +181,7 @@ class TorchReplica:
 
     def note_pass(self) -> None:
         """The loop has worked on a batch. Autograd knows nothing of a pass that only moved a statistic."""
-        if any(statistic.has_changed() for statistic in self.state.buffers.statistics):
+        if self.state.buffers.first_changed():
             self._cleared_at = (0, 0)
 
     def _has_gradient(self) -> bool:
@@ -244,6 +246,7 @@ class TorchReplica:
         """These ranges of the mean's elements are in place. A new token voids all work under the last."""
         if self.early:
             self.early.mean_ready(token, vector, ranges)
+        self._gradients.mean_ready(token, vector, ranges)
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
@@ -269,7 +272,7 @@ class TorchReplica:
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         self._stepping.generator.manual_seed(seed)
-        with applying(decision):
+        with applying(decision), self._gradients.applying(token, decision):
             hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
             if hashed and self._moments and not state.extras.settled:
                 self._moments.note_step(hashed)
@@ -339,6 +342,14 @@ class TorchReplica:
         self.state.form.check_entries()
         return snapshot.dumps(self.state.tree())
 
+    def hold(self) -> Bytes | bytes | HeldState:
+        """As `save`, for this replica's own `load` alone."""
+        self.state.form.check_entries()
+        return HeldState.of(self._saved_tree()) or self.save()
+
+    def _saved_tree(self) -> Any:
+        return self.state.tree()
+
     def begin_save(self, share: Share, room: Bytes) -> Saving:
         self.state.form.check_entries()
         return self._saving_of(self.state.tree(reads=MOST_READS), share, room)
@@ -348,9 +359,9 @@ class TorchReplica:
         return self._saving_of(snapshot.weights_alone(self.state.tree(reads=MOST_READS), kind), WHOLE, room)
 
     def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
-        return ShareCopy(snapshot.image(tree), share, room)
+        return DeviceSaving.of(tree, share, room) or ShareCopy(snapshot.image(tree), share, room)
 
-    def load(self, data: Bytes | bytes) -> None:
+    def load(self, data: Bytes | bytes | HeldState) -> None:
         if self.early:  # the memory's budget has one room for the spares and for a snapshot
             self.early.free()
         self.state.load(data, self._read, self._before_change)
@@ -392,8 +403,8 @@ class TorchReplica:
         refuse_sharded(self._model)
         return device_of(self._parameters)
 
-    def _read(self, data: Bytes | bytes, like: Any) -> Any:
-        return snapshot.loads(data, like)
+    def _read(self, data: Bytes | bytes | HeldState, like: Any) -> Any:
+        return data.loads(like) if isinstance(data, HeldState) else snapshot.loads(data, like)
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""

@@ -12,7 +12,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
@@ -105,9 +104,7 @@ class WholeState:
             **({"unlisted": unlisted} if unlisted else {}),
         }
 
-    def load(
-        self, data: Bytes | bytes, read: Callable[[Any, Any], Any], before_change: Callable[[], None]
-    ) -> None:
+    def load(self, data: Any, read: Callable[[Any, Any], Any], before_change: Callable[[], None]) -> None:
         """`read` is like `snapshot.loads`. Data that is refused changes nothing."""
         self.form.check_trained()
         own = self.tree()

@@ -68,7 +68,7 @@ def keyed_sums(boxed: list[tuple[Tensor, Box]]) -> list[int]:
 
 
 def _by_kernels(boxed: list[tuple[Tensor, Box]]) -> dict[int, int]:
-    """The sums of those that are on a GPU, by their numbers: one launch and one wait for each kind of word."""
+    """The sums of those that are on a GPU, by their numbers: a launch and a wait for each kind of word."""
     alike: dict[tuple[torch.device, torch.dtype], list[int]] = defaultdict(list)
     for number, (values, _) in enumerate(boxed):
         is_fit = has_own_memory(values) and 0 < 2 * values.numel() <= MOST_KERNEL_WORDS

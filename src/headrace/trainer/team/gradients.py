@@ -6,6 +6,7 @@ train together have the same boxes, since those are in the fingerprint.
 
 import math
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from typing import Any
 
 import torch
@@ -15,9 +16,11 @@ from torch.distributed.tensor import DTensor
 
 from headrace.core.errors import HeadraceError
 from headrace.core.native.sums import norm as host_norm
+from headrace.trainer.cuda.pinning import Pinning
+from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.cuda.writer import norm as device_norm
 from headrace.trainer.gradients.gradients import Gradients, as_real
-from headrace.trainer.gradients.writer import HostWriter
+from headrace.trainer.gradients.writer import GradientWriter, HostWriter
 from headrace.trainer.team.boxes import box_of, distributed_like, shape_of, writers_of
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.tensors import local
@@ -30,7 +33,10 @@ SAMPLED_VALUES = 4096
 class TeamGradients(Gradients):
     """Its `parameters` and their numbers are the model's. Those of `boxes` are stand-ins for the boxes."""
 
-    def __init__(self, lockstep: Lockstep, parameters: list[Tensor], wire: Any) -> None:
+    def __init__(
+        self, lockstep: Lockstep, parameters: list[Tensor], wire: Any, pinning: Pinning | None = None
+    ) -> None:
+        """With `pinning`, the boxes take a GPU's way. Otherwise they are copied through the host."""
         self._lockstep = lockstep
         own = [*map(box_of, parameters)]
         self.layout = lockstep.exchange("the boxes", own)
@@ -51,12 +57,28 @@ class TeamGradients(Gradients):
                     stand_ins.append(torch.empty(shape_of(box), dtype=parameter.dtype, device="meta"))
         super().__init__(stand_ins, set(), wire)
         numbers = {box: number for number, box in self.written.items()}
-        self.boxes = _Boxes(stand_ins, wire, lambda box: self.own_part(numbers[box]))
+        self.boxes: _Boxes = _Boxes(stand_ins, set(), wire)
+        if pinning:  # those that it writes come first, since its part of the norm is theirs
+            held = sorted(self.held, key=lambda box: box not in numbers)
+            self.boxes = _DeviceBoxes(stand_ins, set(), wire, pinning, held)
+        self.boxes.part_of = lambda box: self.own_part(numbers[box])
         self.parameters, self.places = parameters, [self.places[box] for box in self.held]
 
     def own_part(self, number: int) -> Tensor | None:
         grad = self.parameters[number].grad
         return None if grad is None else local(grad)
+
+    def new_writer(self) -> GradientWriter:
+        return TeamDeviceWriter(self) if isinstance(self.boxes, _DeviceBoxes) else TeamWriter(self)
+
+    def least_to_send(self, sent_bytes: int) -> int:
+        return self.boxes.least_to_send(sent_bytes)
+
+    def final_boxes(self, numbers: Iterable[int]) -> list[int]:
+        """Of these parameters, for a hook to write."""
+        return [
+            self.written[number] for number in numbers if number in self.written and self.is_final(number)
+        ]
 
     def is_final(self, number: int) -> bool:
         """In its hook. DDP has yet to average a plain tensor's, and a partial one has yet to be summed."""
@@ -79,7 +101,8 @@ class TeamGradients(Gradients):
 
     def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
         """Only one copy of a box is sent, so each must be the team's mean already."""
-        own = {self.held[n]: (n, outline_of(self.own_part(n))) for n in self._copied}
+        found = outlines_of([*map(self.own_part, self._copied)])
+        own = {self.held[n]: (n, outline) for n, outline in zip(self._copied, found, strict=True)}
         copies: dict[int, list[list[float]]] = {}
         for each in (everyone := self._lockstep.exchange("the copies", own) if self._copied else []):
             for box, (_, outline) in each.items():
@@ -107,15 +130,29 @@ class TeamGradients(Gradients):
         return [*map(self.boxes.elements_of, self.held), range(self._flags_at, self.elements)]
 
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
-        read, flags = self.boxes.reader(mean, read_only and clip_norm is None), self.flags_in(mean)
-        grads = {number: read(box) for number, box in enumerate(self.held) if flags[box]}
-        if clip_norm is not None:
-            own = math.fsum(norm_of(grads[number]) ** 2 for number in self.written if number in grads)
-            norm = math.sqrt(math.fsum(self._lockstep.exchange("the norm", own)))
-            for grad in grads.values() if (scale := clip_norm / (norm + 1e-6)) < 1 else ():
+        boxes, flags = self.boxes, self.flags_in(mean)
+        used = {number: box for number, box in enumerate(self.held) if flags[box]}
+        if isinstance(boxes, _DeviceBoxes):
+            boxes.take_mean(mean)
+            written = sum(len(run.on_device) for run in boxes.runs_of(self.written.values()))
+            if (scale := self._clipping(clip_norm, lambda: [boxes.flat[:written]])) < 1:
+                boxes.flat.mul_(scale)
+            flat = boxes.flat if read_only else boxes.flat.clone()
+            grads = {number: boxes.grad_in(box, flat) for number, box in used.items()}
+        else:
+            read = boxes.reader(mean, read_only and clip_norm is None)
+            grads = {number: read(box) for number, box in used.items()}
+            scale = self._clipping(clip_norm, lambda: [grads[n] for n in self.written if n in grads])
+            for grad in grads.values() if scale < 1 else ():
                 grad.mul_(scale)
         for number, grad in grads.items():
             self.parameters[number].grad = distributed_like(self.parameters[number], grad)
+
+    def _clipping(self, clip_norm: float | None, own_part: Callable[[], list[Tensor]]) -> float:
+        if clip_norm is None:
+            return 1.0
+        own = math.fsum(norm_of(grad) ** 2 for grad in own_part())
+        return clip_norm / (math.sqrt(math.fsum(self._lockstep.exchange("the norm", own))) + 1e-6)
 
 
 def norm_of(grad: Tensor) -> float:
@@ -125,17 +162,32 @@ def norm_of(grad: Tensor) -> float:
     return host_norm(values.numpy()) if values.is_cpu else device_norm(values)
 
 
-def outline_of(grad: Tensor | None) -> list[float]:
-    """Its norm, and a sample of its values along one direction, since unequal ones may have equal norms."""
-    if grad is None or not grad.numel():
-        return [0.0, 0.0]
-    values = as_real(grad.detach().to_dense()).reshape(-1)
+def outlines_of(grads: list[Tensor | None]) -> list[list[float]]:
+    """Each one's norm, and a sample of its values along a direction, as unequal ones may have equal norms."""
+    flat = {n: as_real(g.detach().to_dense()).reshape(-1) for n, g in enumerate(grads) if g is not None}
+    outlines = [[0.0, 0.0] for _ in grads]
+    for device in {values.device for values in flat.values()}:
+        here = {number: values for number, values in flat.items() if values.device == device and len(values)}
+        found = [each for values in here.values() for each in _outline(values)]
+        for (number, values), (norm, along) in zip(
+            here.items(), torch.stack(found).view(-1, 2).tolist() if found else (), strict=True
+        ):
+            if not 1e-15 < norm < math.inf:  # float32 cannot hold such squares
+                norm = float(torch.linalg.vector_norm(values, dtype=torch.float64))
+            outlines[number] = [norm, along]
+    return outlines
+
+
+def _outline(values: Tensor) -> tuple[Tensor, Tensor]:
     sample = values[:: len(values) // SAMPLED_VALUES | 1].double()
-    direction = torch.arange(1, len(sample) + 1).to(sample).square().sin()
     norm = torch.linalg.vector_norm(values, dtype=torch.promote_types(values.dtype, torch.float32))
-    if not 1e-15 < norm < math.inf:  # float32 cannot hold such squares
-        norm = torch.linalg.vector_norm(values, dtype=torch.float64)
-    return [float(norm), float(sample @ direction / direction.norm())]
+    return norm.double(), sample @ _direction(len(sample), sample.device)
+
+
+@lru_cache(maxsize=256)
+def _direction(length: int, device: torch.device) -> Tensor:
+    direction = torch.arange(1, length + 1, dtype=torch.float64, device=device).square().sin()
+    return direction / torch.linalg.vector_norm(direction)  # type: ignore[no-any-return]
 
 
 def do_differ(outlines: list[list[float]], largest_norm: float) -> bool:
@@ -151,28 +203,39 @@ class TeamWriter(HostWriter):
         self._team = gradients
 
     def probe(self, number: int) -> None:
-        for box in self._final([number]):
+        for box in self._team.final_boxes([number]):
             super().probe(box)
 
     def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
-        return super().stream(self._final(numbers), vector, samples)
+        return super().stream(self._team.final_boxes(numbers), vector, samples)
 
     def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
         return self._write(reversed(self._team.written.values()), vector, samples, remember=False)
 
-    def _final(self, numbers: Iterable[int]) -> list[int]:
-        team = self._team
-        return [
-            team.written[number] for number in numbers if number in team.written and team.is_final(number)
-        ]
+
+class TeamDeviceWriter(DeviceWriter):
+    """The same, on a GPU."""
+
+    def __init__(self, gradients: TeamGradients) -> None:
+        assert isinstance(gradients.boxes, _DeviceBoxes)
+        super().__init__(gradients.boxes)
+        self._team = gradients
+        self._done |= {*range(len(gradients.boxes.places))} - {*gradients.written.values()}
+
+    def probe(self, number: int) -> None:
+        for box in self._team.final_boxes([number]):
+            super().probe(box)
+
+    def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
+        return super().stream(self._team.final_boxes(numbers), vector, samples)
 
 
 class _Boxes(Gradients):
-    """`part_of` gives the gradient of a box that this trainer writes."""
-
-    def __init__(self, stand_ins: list[Tensor], wire: Any, part_of: Callable[[int], Tensor | None]) -> None:
-        super().__init__(stand_ins, set(), wire)
-        self._part_of = part_of
+    part_of: Callable[[int], Tensor | None]  # gives the gradient of a box that this trainer writes
 
     def grad_of(self, number: int) -> Tensor | None:
-        return self._part_of(number)
+        return self.part_of(number)
+
+
+class _DeviceBoxes(DeviceGradients, _Boxes):
+    pass

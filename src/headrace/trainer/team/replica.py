@@ -19,7 +19,9 @@ from headrace.core.layout import LONGEST_DESCRIPTION
 from headrace.core.transfer.chunks import Share
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
-from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.cuda import fast
+from headrace.trainer.cuda.gpu import Gpu, device_of
+from headrace.trainer.cuda.held_state import HeldState, views_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
@@ -31,7 +33,7 @@ from headrace.trainer.team.boxes import box_of, distributed_like, distributed_mo
 from headrace.trainer.team.channel import Channel
 from headrace.trainer.team.checks import ELEMENTWISE, check_division
 from headrace.trainer.team.digest import keyed_sum, team_digest
-from headrace.trainer.team.gradients import TeamGradients, TeamWriter
+from headrace.trainer.team.gradients import TeamGradients
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.saving import TeamSaving
 from headrace.trainer.team.sharding import Sharding
@@ -39,20 +41,22 @@ from headrace.trainer.team.tensors import is_distributed, local
 
 
 class TeamDevice(Device):
-    """Gradients and means take the CPU's way, by copying. Batches go as `own` takes them."""
+    """Each trainer's boxes and batches travel as its `own` device takes them."""
 
     team_gradients: TeamGradients
 
     def __init__(self, lockstep: Lockstep, own: Device) -> None:
         self._lockstep, self._own = lockstep, own
+        self._pinning = own.pinning if isinstance(own, Gpu) and fast.is_on("teams") else None
+        self.pins = self._pinning is not None
         self._digest = 0
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
-        self.team_gradients = TeamGradients(self._lockstep, parameters, wire_dtype)
+        self.team_gradients = TeamGradients(self._lockstep, parameters, wire_dtype, self._pinning)
         return self.team_gradients
 
     def writer(self, gradients: Gradients) -> GradientWriter:
-        return TeamWriter(self.team_gradients)
+        return self.team_gradients.new_writer()
 
     def digest(self, state: Any) -> int:
         """A call in which the team has left may still ask, and one trainer alone has no newer answer."""
@@ -60,8 +64,21 @@ class TeamDevice(Device):
             self._digest = team_digest(state, self._lockstep.exchange)
         return self._digest
 
+    def own_digest(self, state: Any) -> int:
+        return self._own.digest(state)
+
     def placement(self) -> Placement:
         return self._own.placement()
+
+    def share(self, memory: Bytes) -> None:
+        if self.pins:
+            self._own.share(memory)
+
+    def may_be_busy(self) -> bool:
+        return self.pins
+
+    def busy(self) -> bool:
+        return self.pins and self._own.busy()
 
 
 class TeamReplica(TorchReplica):
@@ -104,10 +121,13 @@ class TeamReplica(TorchReplica):
 
     def save(self) -> Bytes:
         """Of this trainer's boxes alone, which is all that the trial needs."""
+        return _file_of(self._saved_tree())
+
+    def _saved_tree(self) -> Any:
         tree = self.state.tree()
         tensors = snapshot.flatten(tree, canonical=False)[1]
         self._others_bytes = sum((t.numel() - local(t).numel()) * t.element_size() for t in tensors)
-        return _boxes_file(tree)
+        return _own_boxes(tree)
 
     def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
         room = self._lockstep.channel.shared_memory(nbytes)
@@ -121,7 +141,7 @@ class TeamReplica(TorchReplica):
             return open(self._lockstep.channel.hand_out(fds)[0], "rb")
 
     def load_tree(self, tree: dict[str, Any]) -> None:
-        self.load(_boxes_file(self._divided(_own_boxes(tree), self.state.tree())))
+        self.load(_file_of(_own_boxes(self._divided(_own_boxes(tree), self.state.tree()))))
 
     def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
         return TeamSaving(self._lockstep, self._saves, tree, share, room)
@@ -150,9 +170,9 @@ class TeamReplica(TorchReplica):
             vector[first:] = sum(change for _, change in everyone)
         return all(each for each, _ in everyone)
 
-    def _read(self, data: Bytes | bytes, like: Any) -> Any:
+    def _read(self, data: Bytes | bytes | HeldState, like: Any) -> Any:
         """A whole file, or one from `save`. Weights and moments are copied as they are loaded, by boxes."""
-        state = snapshot.views(data, like)
+        state = views_of(data, like)
         if not isinstance(state, dict) or state.get("structure") != self.state.structure.saved_digest:
             return state  # which is refused, or read again
         return self._divided(state, like)
@@ -208,8 +228,8 @@ def _own_boxes(tree: dict[str, Any]) -> Any:
     return snapshot.unflatten(text, [local(each).detach() for each in tensors], tree)
 
 
-def _boxes_file(tree: dict[str, Any]) -> Bytes:
+def _file_of(boxes: Any) -> Bytes:
     """In a mapping of its own, since an allocator might keep that much for good."""
-    image = snapshot.image(_own_boxes(tree))
+    image = snapshot.image(boxes)
     room: Bytes = np.frombuffer(mmap.mmap(-1, image.nbytes, mmap.MAP_PRIVATE), np.uint8)
     return np.concatenate([np.frombuffer(image.header, np.uint8), *image.arrays], out=room)
