@@ -172,11 +172,11 @@ def test_a_team_divides_a_replica_among_its_gpus_and_gives_its_stager_one_gradie
     job = replace(LARGE, on_gpus=True)
     team = predict(Config(), replace(job, team=8), FAST)
     eight = predict(Config(), replace(job, trainers=64, trainers_per_node=8), FAST)
-    assert (team.gpu_mb, eight.gpu_mb) == (2000, 16_000)
+    assert (team.gpu_mb, eight.gpu_mb) == (4000, 32_000)
     assert team.model_copies == eight.model_copies - 7 * (1 + 3)  # a gradient, and a copy of the state
     on_cpus = predict(Config(), replace(LARGE, team=8), FAST)
     assert (on_cpus.gpu_mb, on_cpus.memory_mb["trainer"] - team.memory_mb["trainer"]) == (0, 16_000)
-    assert "each GPU 2,000 MB" in describe(team, job)
+    assert "each GPU 4,000 MB" in describe(team, job)
 
 
 def test_checkpoints_cost_less_goodput_the_rarer_they_are_and_the_advice_holds():

@@ -15,6 +15,7 @@ import headrace
 from headrace.cli import main as cli
 from headrace.trainer.team.mesh import OLDEST_PYTORCH
 from headrace.transport.machine import MEETING_VARIABLE
+from tests.gpu.stand_in import take_the_gpus_ways
 from tests.needs import needs_pytorch
 from tests.team import loop
 from tests.team.mixes import POINTS, WIDTH, samples_of, train_plainly
@@ -31,6 +32,8 @@ def _teammate(folder, mix, layout, main, env):
     os.dup2(os.open(folder / f"{env['HEADRACE_NAME']}.{env['RANK']}.log", os.O_WRONLY | os.O_CREAT), 2)
     torch.set_num_threads(1)
     faulthandler.dump_traceback_later(PATIENCE_S - 10)  # so that the log of one that hangs says where
+    if os.environ.get("HEADRACE_TEAM_STAND_IN"):
+        take_the_gpus_ways()
     main(loop.Script(folder, mix, layout))
 
 

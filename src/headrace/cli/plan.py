@@ -135,7 +135,7 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
         carry_over_mb=round(job.nodes * _saved_bytes(config, budget) / 1e6),
         memory_mb=memory_mb,
         peak_trainer_mb=memory_mb["trainer"] + round(_snapshot_bytes(job, network) / 1e6),
-        gpu_mb=round(job.on_gpus * _replica_bytes(job) / job.team / 1e6),
+        gpu_mb=round(job.on_gpus * _gpu_bytes(job) / job.team / 1e6),
         checkpoint_s=round(checkpoint.takes_s, 1),
         checkpoint_mb_s=round(len(config.run.keepers) * job.state_bytes / every_s / 1e6, 1),
         checkpoint_share=round(held_up, 3),
@@ -272,6 +272,11 @@ def _calm_bytes(job: Job, models: Models) -> float:
     """The copy of the state counts on the host even with GPUs, which may have no room for it."""
     states = models.stepping_ahead + models.trainers
     return (CALM_VECTORS + models.trainers) * models.vector_bytes + states * models.state_bytes
+
+
+def _gpu_bytes(job: Job) -> float:
+    """Beside the plain loop's: the copy of the state, and the gradient as it was sent."""
+    return _replica_bytes(job) + job.state_bytes + job.model_bytes
 
 
 def _replica_bytes(job: Job) -> float:

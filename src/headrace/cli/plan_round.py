@@ -148,7 +148,8 @@ def checkpoint_cost(config: Config, job: Job, network: Network, exchange_share: 
     sent_s = len(config.run.keepers) * job.state_bytes / donors / network.link_bytes_s
     stored_s = max(sent_s, job.state_bytes / min(network.link_bytes_s, FILE_BYTES_S))
     # A team's passes on CPUs take longer by all of its save. It streams, so keepers do not wait for its step.
-    hidden_s = job.compute_s if job.on_gpus or job.team == 1 else 0.0
+    # A lone GPU's state comes to the host before its loop goes on.
+    hidden_s = job.compute_s if job.on_gpus == (job.team > 1) else 0.0
     delays_s = checked_s + max(0.0, saved_s - hidden_s) + sent_s * exchange_share
     return CheckpointCost(checked_s + max(saved_s, (job.team == 1) * job.compute_s) + stored_s, delays_s)
 
