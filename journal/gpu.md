@@ -24,7 +24,8 @@ At 29413084, on the same kind of GPU, 23 of 28 training loops matched plain PyTo
 | A U-Net of 10 M, batch 128; 32 | 52; 17 | 94; 70 | 1.81; 4.2 |
 
 At 928aa515 all 115 tests of `tests/gpu` passed there. The README's loop, and one with a stream of its own, had plain PyTorch's bits, and int8 was 0.02 of the way from them.
-Teams still fail: under DDP a team of one never joins and logs nothing, and in a team of two on that one GPU, NCCL's connections on loopback are refused. Neither is traced.
+Teams failed there: under DDP a team of one never joined, and in a team of two NCCL's connections were refused. [Both were the gate's doing](bugs/nccl-hangs-up-first.md).
+[What has been done about the pace since](gpu-pace.md) has its own entry.
 
 Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
 

@@ -14,7 +14,7 @@ The team's own listener now also closes a stranger's call as [bug 604](bug-604-l
 
 **A process group that the script starts itself** was open until it called `team_mesh` or made its `Trainer`. The launchers now start every team behind the gate.
 
-**What is left.** Such a group, in a team that is started by hand without `headrace guard`: no code of ours has run by then. NCCL's ports are guarded in the same way, which has not been tried.
+**What is left.** Such a group, in a team that is started by hand without `headrace guard`: no code of ours has run by then. NCCL's ports are guarded in the same way, which at first [kept NCCL itself out](nccl-hangs-up-first.md).
 
 **Test.** `tests/hostile/test_all_that_is_held.py` and `tests/hostile/test_gate.py`.
 

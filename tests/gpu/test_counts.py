@@ -1,4 +1,4 @@
-"""What a step asks of a GPU, counted with none: launches, waits for the device, and bytes that kernels move."""
+"""What a step asks of a GPU, counted with none: launches, waits, and the bytes that kernels move."""
 
 from collections import Counter
 from types import SimpleNamespace

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import raise_if_a_handlers
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,7 @@ def _built_for(device: torch.device) -> Any:
         kernels = import_module("headrace.trainer.cuda.kernels")
         kernels.squares_in_lanes(torch.ones(1, dtype=torch.float32, device=device), 2)
     except Exception as error:  # Triton has no narrower class for a missing compiler or an old GPU
+        raise_if_a_handlers(error)
         log.warning("Triton cannot run here (%r), so digests and the int8 wire are slower.", error)
         return None
     return kernels

@@ -31,7 +31,7 @@ GROUPS = 8  # and of at most such a part of the model, which bounds the temporar
 LEAST_SENT_VALUES = 2 << 20
 
 
-class Run(NamedTuple):
+class Neighbours(NamedTuple):
     """Values that are neighbours both in the vector and on the device, and so need only one copy."""
 
     in_vector: range
@@ -52,11 +52,11 @@ class DeviceGradients(Gradients):
         """A teammate's copy has only the parameters whose numbers are in `held`, in that order."""
         super().__init__(parameters, sparse, wire_dtype, pinning.device)
         self.pinning = pinning
-        self._runs: dict[int, Run] = {}  # of each parameter that is held, with its padding
+        self._runs: dict[int, Neighbours] = {}  # of each parameter that is held, with its padding
         count = 0
         for number in range(len(parameters)) if held is None else held:
             place = self.padded(self.places[number])
-            self._runs[number] = Run(place, range(count, count := count + len(place)))
+            self._runs[number] = Neighbours(place, range(count, count := count + len(place)))
         self.flat = torch.zeros(count, dtype=self.torch_dtype, device=pinning.device)
         self.views = {number: self.view_of(number, self.flat) for number in self._runs}
         self.wire = torch.empty_like(self.flat, dtype=torch.bfloat16) if self.pairs else self.flat
@@ -78,11 +78,11 @@ class DeviceGradients(Gradients):
     def grad_in(self, number: int, flat: Tensor) -> Tensor:
         return self._fitted(number, self.view_of(number, flat))
 
-    def runs_of(self, numbers: Iterable[int]) -> list[Run]:
-        runs: list[Run] = []
+    def runs_of(self, numbers: Iterable[int]) -> list[Neighbours]:
+        runs: list[Neighbours] = []
         for run in sorted((self._runs[number] for number in numbers), key=lambda run: run.on_device.start):
             if runs and [each.stop for each in runs[-1]] == [each.start for each in run]:
-                run = Run(*(range(a.start, b.stop) for a, b in zip(runs.pop(), run, strict=True)))
+                run = Neighbours(*(range(a.start, b.stop) for a, b in zip(runs.pop(), run, strict=True)))
             runs.append(run)
         return runs
 
@@ -92,7 +92,7 @@ class DeviceGradients(Gradients):
         values = min(left, max(LEAST_SENT_VALUES, min(self._held_values // GROUPS, left // 2)))
         return values * self.value_bytes if self._has_few_groups else 0
 
-    def narrow(self, run: Run, seed: int) -> Tensor:
+    def narrow(self, run: Neighbours, seed: int) -> Tensor:
         """These values of the device's vector, as they travel."""
         source, out = (
             self.flat[run.on_device.start : run.on_device.stop],
