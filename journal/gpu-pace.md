@@ -69,9 +69,14 @@ A save could be hidden behind the next pass, with a thread that reads the live t
 And a thread that waits for the GPU spoils a CUDA graph that the loop is capturing, which a loop does at its start, just when the first checkpoint is saved. So the save is made at once, on the loop's thread.
 Hiding it wholly needs a state that may move on under a save, which is a change to the protocol.
 
+## Statistics, on any device
+
+With the waits gone, NumPy was left: some thirty calls for each buffer, each time. Small statistics of one dtype are now written and advanced as one, with the same bits (`state/bundles.py`). That is the host's work alone, so it is always on.
+@@BUNDLES@@
+
 ## Not done
 
 - The check of `.grad` and the weighting are still plain PyTorch: 44 bytes a value, where two kernels would move 16.
-- Each statistic is still advanced by itself in NumPy: 7 ms for 18 layers of batch norm, and twice that for a lone trainer.
+- A stager budgets one more state on the host for a trainer that hears of means, as it does for one that steps ahead. A GPU's needs none.
 - A team under DDP sends nothing before its step, and a team's save takes the CPU's way.
 - The step ahead into the copy, and the sum of a node's gradients on its GPUs.

@@ -82,7 +82,6 @@ class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.hears_means = attach.state_bytes, attach.hears_means
-        self.steps_ahead = attach.hears_means and not attach.pins  # a GPU's only takes the mean up early
         self.heard_at, self.sees_keepers = now, attach.sees_keepers
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard

@@ -87,7 +87,7 @@ class Statistic(Buffer):
         self._powers = (np.arange(self._lanes)[:, None] - self._lanes // 2) * LANE_BITS
         self._senders_at = self._lanes * self._count
         self.elements = self._senders_at + (0 if self._whole else self._count)
-        self._has_warned = False
+        self.has_warned = False
         self.fetched: Tensor | None = None  # a copy of `current` on the host, while that cannot change
 
     @property
@@ -117,8 +117,8 @@ class Statistic(Buffer):
             out[self._senders_at :] = replaced * (weight * samples)
         out[: self._senders_at] = self._into_lanes(change * weight) * float(samples)
         fits = bool(np.abs(out).max() <= LARGEST_TERM[out.dtype.name])
-        if not fits and not self._has_warned:
-            self._has_warned = True
+        if not fits and not self.has_warned:
+            self.has_warned = True
             log.warning("The buffer %s is not finite or too large, so the gradient is refused.", self.name)
         return fits
 

@@ -23,6 +23,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import Maxima
 from headrace.trainer.cuda import flat
 from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, RunningExtreme, Statistic
+from headrace.trainer.state.bundles import Placed, bundled
 from headrace.trainer.state.normalization import RunningNorm
 from headrace.trainer.team.tensors import is_distributed
 
@@ -47,7 +48,7 @@ class ModelBuffers:
         named = _named_by(averaged or {}, [name for name, *_ in dense])
         self._all: list[Buffer] = []
         self.statistics: list[Statistic] = []
-        self._places: list[slice] = []
+        placed: list[Placed] = []
         self.reductions: list[str] = []  # of each dense buffer, and empty for a fixed one
         self._first = self.end = first_element
         for name, module, key, tensor in dense:
@@ -56,10 +57,11 @@ class ModelBuffers:
                 statistic = self._statistic(name, module, key, tensor, narrow, reduction)
                 self._all.append(statistic)
                 self.statistics.append(statistic)
-                self._places.append(slice(at := self.end - first_element, at + statistic.elements))
+                placed.append((statistic, slice(at := self.end - first_element, at + statistic.elements)))
                 self.end += statistic.elements
             else:
                 self._all.append(Buffer(name, module, key, tensor))
+        self._bundles, self._singles = bundled(placed, narrow)
         saved = {id(entry[3]): Buffer(*entry) for entry in entries if entry[3].layout is not torch.strided}
         self.fixed = [*(each for each in self._all if not isinstance(each, Statistic)), *saved.values()]
         self._sparse = [saved.get(id(b), b) for b in model.buffers() if b.layout is not torch.strided]
@@ -93,9 +95,9 @@ class ModelBuffers:
 
     def write(self, part: NDArray[Any], samples: int) -> bool:
         """Writes what this batch did into the statistics' part of a vector. False if it can't be summed."""
-        placed = zip(self.statistics, self._places, strict=True)
         with _fetched(self.statistics):
-            return all(statistic.write(part[place], samples) for statistic, place in placed)
+            do_fit = all(bundle.write(part, samples) for bundle in self._bundles)
+            return do_fit and all(statistic.write(part[place], samples) for statistic, place in self._singles)
 
     def new_records(self) -> Maxima:
         """The values of the model's maxima and minima that the next version must choose among."""
@@ -104,7 +106,9 @@ class ModelBuffers:
 
     def advance(self, mean: NDArray[Any], maxima: Maxima) -> None:
         """Moves the version's statistics on. The model has them after `revert`."""
-        for statistic, place in zip(self.statistics, self._places, strict=True):
+        for bundle in self._bundles:
+            bundle.advance(mean[self._first :])
+        for statistic, place in self._singles:
             statistic.advance(mean[self._first :][place])
         for extreme in self._extremes():
             extreme.take_records(maxima)
@@ -122,7 +126,9 @@ class ModelBuffers:
 
     def first_changed(self) -> Statistic | None:
         with _fetched(self.statistics):
-            return next((each for each in self.statistics if each.has_changed()), None)
+            is_any_bundled = any(bundle.has_changed() for bundle in self._bundles)
+            suspects = self.statistics if is_any_bundled else (statistic for statistic, _ in self._singles)
+            return next((each for each in suspects if each.has_changed()), None)
 
     def refuse_changed_statistic(self) -> None:
         """For when no gradient will carry a change, so that the next update would undo it."""
