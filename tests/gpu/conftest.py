@@ -1,5 +1,3 @@
-import os
-
 import pytest
 import torch
 
@@ -11,10 +9,9 @@ pytest.register_assert_rewrite("tests.system.rig")
 from tests.system.rig import Rig  # noqa: E402
 
 
-@pytest.fixture(autouse=True)
-def fast_ways(monkeypatch):
-    """All of them, unless whoever runs the tests has chosen."""
-    monkeypatch.setenv(fast.VARIABLE, os.environ.get(fast.VARIABLE, "1"))
+@pytest.fixture(params=["0", "1"], ids=["plain", "fast"])
+def either_way(request, monkeypatch):
+    monkeypatch.setenv(fast.VARIABLE, request.param)
 
 
 @pytest.fixture

@@ -23,6 +23,8 @@ from headrace.transport.memory import Arena, ArenaView
 from tests.core import test_int8
 from tests.trainer.test_batch import OTHER, SCHEMA, SEED, served
 
+pytestmark = pytest.mark.usefixtures("either_way")
+
 CONFIG = Config(RunSettings(seed=SEED))
 
 

@@ -34,8 +34,9 @@ from tests.trainer.test_replica import Both, Zoo, make, mlp
 WIRES = ["float32", "bfloat16", "int8"]
 
 
-@pytest.fixture
+@pytest.fixture(autouse=True)
 def switch(monkeypatch):
+    monkeypatch.setenv(fast.VARIABLE, "1")
     return lambda setting: monkeypatch.setenv(fast.VARIABLE, setting)
 
 

@@ -11,6 +11,8 @@ from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_agreed_copy import mean_of, twice
 from tests.trainer.test_replica import Both, Zoo, make, mlp
 
+pytestmark = pytest.mark.usefixtures("either_way")
+
 
 def train(pairs, device):
     vectors = []

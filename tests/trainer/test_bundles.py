@@ -43,9 +43,10 @@ def history(seed, narrow):
 
 @pytest.mark.parametrize("narrow", [True, False])
 def test_the_vectors_and_the_versions_are_the_same(narrow, monkeypatch):
+    monkeypatch.setattr(bundles, "MOST_IN_ALL", 8)
     together = [history(seed, narrow) for seed in range(10)]
     monkeypatch.setattr(bundles, "MOST_VALUES", 0)
-    assert together == [(4, history(seed, narrow)[1]) for seed in range(10)]
+    assert together == [(8, history(seed, narrow)[1]) for seed in range(10)]
 
 
 def test_a_member_that_cannot_be_summed_is_named(caplog):

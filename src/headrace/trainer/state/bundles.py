@@ -5,7 +5,8 @@ members, end to end, and the vector and the results are as they would be one by 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 
 import numpy as np
 import torch
@@ -14,7 +15,8 @@ from torch import Tensor, nn
 
 from headrace.trainer.state.buffers import Statistic
 
-MOST_VALUES = 1 << 12  # in a member: a larger one gains less than moving its values costs
+MOST_VALUES = 1 << 10  # in a member: a larger one gains less than moving its values costs
+MOST_IN_ALL = 1 << 12  # in a bundle, whose temporaries would otherwise leave the core's cache
 DTYPES = (torch.float32, torch.float16, torch.bfloat16, torch.int64)  # whose lanes do not depend on a size
 
 Placed = tuple[Statistic, slice]  # and where it is in the statistics' part of the vector
@@ -60,7 +62,13 @@ def bundled(placed: Iterable[Placed], narrow: bool) -> tuple[list[Bundle], list[
         values = statistic.settled
         is_fit = type(statistic) is Statistic and values.dtype in DTYPES and 0 < values.numel() <= MOST_VALUES
         (alike[values.dtype] if is_fit else others).append((statistic, place))
-    return [Bundle(some, narrow) for some in alike.values()], others
+    return [Bundle(some, narrow) for each in alike.values() for some in _divided(each)], others
+
+
+def _divided(placed: list[Placed]) -> Iterator[list[Placed]]:
+    stops = np.cumsum([statistic.settled.numel() for statistic, _ in placed])
+    for _, some in groupby(zip((stops - 1) // MOST_IN_ALL, placed, strict=True), lambda each: each[0]):
+        yield [member for _, member in some]
 
 
 def _joined(tensors: Iterable[Tensor]) -> Tensor:
