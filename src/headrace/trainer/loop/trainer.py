@@ -21,6 +21,7 @@ from headrace.core.settings.run import Run, check_settled, node_name
 from headrace.core.stored.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
+from headrace.trainer.device import Device
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
@@ -75,6 +76,8 @@ class Trainer:
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only a stock Adam, AdamW or SGD gains from it.
+        copy_on_host: Keep the copy of the state in the host's memory, though the GPU has room for it. That
+            leaves the room to batches, and costs a trip over the bus at every version.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -114,6 +117,9 @@ class Trainer:
         # 1 M (91 against 81), and takes three more copies of the model. Turn it on for a large model on a CPU
         # with cores and memory to spare. See journal/early-step.md and journal/stepping-ahead.md.
         step_ahead: bool = False,
+        # Leaves a GPU 12 bytes a parameter more for batches, with Adam. It is off because those bytes then
+        # cross the bus at every version. Turn it on if a batch fits only so. See journal/round-end.md.
+        copy_on_host: bool = False,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,
@@ -144,6 +150,7 @@ class Trainer:
             averaged_buffers,
             StepHooks(before_step, after_step),
         )
+        replica.reserve_copy(copy_on_host)
         self._unchecked_schedulers = parts_of(scheduler)
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement
@@ -165,6 +172,8 @@ class Trainer:
         self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer, driver.goes_by = own_weights.prepare_offer, replica.goes_by
+        if type(replica.device) is Device:  # an accelerator's work is not timed by the host's clock
+            driver.costliest = replica.costs.worst
         self._parts = parts = Parts(
             self._run,
             node,
