@@ -33,7 +33,7 @@ def as_a_gpu(device, monkeypatch):
     monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
     if device.type == "cpu":
         monkeypatch.setattr(fast, "is_on_a_gpu", lambda _: True)
-        monkeypatch.setattr(held_state, "_free_bytes", lambda _: 1 << 40)
+        monkeypatch.setattr(held_state, "free_bytes", lambda _: 1 << 40)
     return device
 
 

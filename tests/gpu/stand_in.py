@@ -19,7 +19,7 @@ def take_the_gpus_ways():
     os.environ[fast.VARIABLE] = "1"
     draw = random.Random(os.environ.get("RANK"))
     replica.device_of = team_replica.device_of = lambda _: gpu.Gpu(torch.device("cpu"))
-    fast.is_on_a_gpu, held_state._free_bytes = lambda _: True, lambda _: 1 << 40
+    fast.is_on_a_gpu, held_state.free_bytes = lambda _: True, lambda _: 1 << 40
     pinning.Pinning._call = lambda *_: True
     gpu.Gpu.placement = lambda _: Placement()
     gpu.Gpu.busy = lambda _: draw.random() < 0.7

@@ -83,7 +83,7 @@ def test_a_statistic_that_changed_with_no_step_is_named(as_a_gpu):
 
 def test_a_full_gpu_has_its_trial_on_the_host(as_a_gpu, monkeypatch):
     roomy = make(lambda: mlp().to(as_a_gpu))[1]
-    monkeypatch.setattr(held_state, "_free_bytes", lambda _: 0)
+    monkeypatch.setattr(held_state, "free_bytes", lambda _: 0)
     full = make(lambda: mlp().to(as_a_gpu))[1]
     assert full.hold() == full.save() == roomy.save() and full.spec == roomy.spec
 

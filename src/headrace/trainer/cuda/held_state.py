@@ -8,6 +8,7 @@ from torch import Tensor
 from headrace.storage import snapshot
 from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.words import has_own_memory
+from headrace.trainer.state.tensor_copies import free_bytes
 
 FREE_STATES = 3  # this copy, the one that a load makes of it, and what a step needs meanwhile
 
@@ -26,9 +27,8 @@ class HeldState:
         far = [*filter(fast.is_on_a_gpu, tensors)]
         if not (far and fast.is_on("trial") and all(map(has_own_memory, tensors))):
             return None
-        has_room = FREE_STATES * sum(each.nbytes for each in far) <= min(
-            map(_free_bytes, {t.device for t in far})
-        )
+        needed = FREE_STATES * sum(each.nbytes for each in far)
+        has_room = all(needed <= free_bytes(device) for device in {each.device for each in far})
         return cls(text, tensors) if has_room else None
 
     def __len__(self) -> int:
@@ -45,8 +45,3 @@ class HeldState:
 
 def views_of(saved: Any, like: Any) -> Any:
     return saved.views(like) if isinstance(saved, HeldState) else snapshot.views(saved, like)
-
-
-def _free_bytes(device: torch.device) -> int:
-    unused = torch.cuda.memory_reserved(device) - torch.cuda.memory_allocated(device)
-    return torch.cuda.mem_get_info(device)[0] + unused
