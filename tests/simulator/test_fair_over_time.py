@@ -179,12 +179,16 @@ def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory()
 
 
 def test_the_drain_after_a_short_flood_has_an_end():
-    with running(20, step_s=1) as run:
-        run.world.run(5)
-        run.finish()
-    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["thinned"] > run.used.sum()
-    assert distance(run.used, run.offered) <= 0.05
-    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+    """One draw's sum of 1 / chance moves in steps of 2.5%, so the mean of four is held to that."""
+    sums = []
+    for seed in range(4):
+        with running(20, step_s=1, seed=seed) as run:
+            run.world.run(5)
+            run.finish()
+        assert run.drain_s <= SHEDS_AFTER_S and run.dropped["thinned"] > run.used.sum()
+        assert distance(run.used, run.offered) <= 0.05
+        sums.append(run.corrected.sum() / run.offered.sum())
+    assert sum(sums) / 4 == pytest.approx(1, abs=0.025)
 
 
 @pytest.mark.parametrize("seed", range(6))
