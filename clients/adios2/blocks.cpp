@@ -141,14 +141,14 @@ void Blocks::add(Written &variable, Block block, bool is_deferred) {
         throw Mistake("Leave " + quoted(variable.name) +
                       " out of `take`: a sample holds no text, no long double, and at most 8 axes.");
     bool is_copied = block.is_borrowed && (!is_deferred || block.bytes() < LEAST_DEFERRED_BYTES);
-    bool is_read = !is_copied || would_copy(block.bytes(), block.number);
+    bool is_read = !is_copied || would_copy(variable, block.bytes(), block.number);
     if (is_read && !is_readable(block.data))
         throw Mistake("Leave " + quoted(variable.name) + " out of `take`, or put it from the host's memory.");
     std::vector<Block> &blocks = variable.blocks;
     auto number = static_cast<size_t>(block.number);
     latest.resize(std::max(latest.size(), number + 1));
     if (!latest[number].lies_as(block)) latest[number] = block;
-    if (is_copied) copy_in_turn(block);
+    if (is_copied) copy_in_turn(variable, block);
     if (blocks.empty()) blocks.reserve(latest.size());
     if (!variable.leader) variable.starts.insert(variable.starts.end(), block.start.begin(), block.start.end());
     blocks.push_back(std::move(block));
@@ -170,8 +170,9 @@ void Blocks::follow(Written &variable, const Block &block) {
 bool Blocks::pass_over(Written &variable, bool is_deferred) {
     const Block &next = *variable.next_of_leader();
     int64_t bytes = next.bytes() / next.type.bytes * variable.blocks[0].type.bytes;
-    if ((is_deferred && bytes >= LEAST_DEFERRED_BYTES) || would_copy(bytes, next.number)) return false;
-    note_asked(bytes, variable.puts++);
+    if ((is_deferred && bytes >= LEAST_DEFERRED_BYTES) || would_copy(variable, bytes, next.number)) return false;
+    if (!variable.is_spared) note_asked(bytes, variable.puts);
+    variable.puts++;
     variable.followed++;
     return true;
 }
@@ -179,10 +180,11 @@ bool Blocks::pass_over(Written &variable, bool is_deferred) {
 void Blocks::copy_borrowed() {
     for (auto &[name, variable] : by_variable)
         for (Block &block : variable.blocks)
-            if (block.is_borrowed) copy_in_turn(block);
+            if (block.is_borrowed) copy_in_turn(variable, block);
 }
 
-bool Blocks::would_copy(int64_t bytes, int64_t number) const {
+bool Blocks::would_copy(const Written &variable, int64_t bytes, int64_t number) const {
+    if (variable.is_spared) return !effort.is_over_for_spared;
     bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(bytes));
     return !effort.is_over && ((may_be_light && !effort.halvings) || turns->has_turn(number, effort.halvings));
 }
@@ -194,9 +196,14 @@ void Blocks::note_asked(int64_t bytes, int64_t number) {
     effort.most_puts = std::max(effort.most_puts, number + 1);
 }
 
-void Blocks::copy_in_turn(Block &block) {
-    block.is_late = !would_copy(block.bytes(), block.number);
+void Blocks::copy_in_turn(const Written &variable, Block &block) {
+    block.is_late = !would_copy(variable, block.bytes(), block.number);
     block.is_borrowed = false;
+    if (variable.is_spared) {
+        if (!block.is_late) copy(block);
+        if (block.is_late) effort.ran_out = effort.is_over_for_spared = true;
+        return;
+    }
     note_asked(block.bytes(), block.number);
     if (block.is_late) return;
     block.is_early = !turns->has_turn(block.number);
@@ -207,7 +214,7 @@ void Blocks::copy_in_turn(Block &block) {
     effort.ran_out = true;
     if ((effort.is_over = !halve())) return;
     effort.asked_bytes -= static_cast<double>(block.bytes());
-    copy_in_turn(block = given);
+    copy_in_turn(variable, block = given);
 }
 
 bool Blocks::halve() {

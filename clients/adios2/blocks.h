@@ -95,6 +95,7 @@ struct Written {
     std::string name;
     std::vector<Block> blocks; // without the empty ones
     int64_t puts = 0;          // with them
+    bool is_spared = false;    // it takes no turns: see turns.h
     Numbers starts;            // of a leader's blocks, end to end, so that followers miss no cache
     const Written *leader = nullptr;
     size_t followed = 0; // of the leader's blocks
@@ -130,10 +131,10 @@ class Blocks {
     void clear();
 
   private:
-    bool would_copy(int64_t bytes, int64_t number) const;
+    bool would_copy(const Written &variable, int64_t bytes, int64_t number) const;
     void note_asked(int64_t bytes, int64_t number);
     void follow(Written &variable, const Block &block);
-    void copy_in_turn(Block &block);
+    void copy_in_turn(const Written &variable, Block &block);
     void drop_early();
     bool halve();
     std::vector<Block> latest; // by number

@@ -219,24 +219,26 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         for (Engine *other : emptied) other->forget_frames();
     }
 
-    // Notes which iteration the variable is in, and says whether any kind needs it.
-    bool is_needed(const std::string &variable) {
+    // Notes which iteration the variable is in. Returns the first kind that needs it, if any does.
+    const Kind *needed_by(const std::string &variable) {
         std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(variable) : "";
-        bool is_taken = std::any_of(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
+        auto taker = std::find_if(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
             return !name_in_kind(m_IO, iteration, kind, variable).empty();
         });
+        bool is_taken = taker != settings.kinds.end();
         if (!ended_early.count(iteration)) iterations.insert(iteration);
         else if (is_taken)
             throw Mistake("Write all of an iteration before the next is flushed: " + quoted(variable) +
                           " comes after its iteration has gone in. Or set `keep_flushed`, and close each.");
-        return is_taken;
+        return is_taken ? &*taker : nullptr;
     }
 
     // What these iterations have of the variable so far, or null if no kind needs it.
     Written *find(const std::string &variable) {
         if (auto found = known.find(variable); found != known.end()) return found->second;
-        Written *written = is_needed(variable) ? &blocks.by_variable[variable] : nullptr;
-        if (written) written->name = variable;
+        const Kind *kind = needed_by(variable);
+        Written *written = kind ? &blocks.by_variable[variable] : nullptr;
+        if (written) written->name = variable, written->is_spared = kind->has_domain;
         return known[variable] = written;
     }
 
@@ -403,8 +405,18 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         }
         put_in_order(frames, latest);
         if (!frames.empty()) return;
-        process.note_attributes(frame_of(openpmd::is_series(m_IO) ? openpmd::latest_iteration(m_IO) : ""));
+        Frame bare = frame_of(openpmd::is_series(m_IO) ? openpmd::latest_iteration(m_IO) : "");
+        bare.is_bare = true;
+        if (settings.kinds[0].has_domain && is_a_step(bare)) return process.put(bare, step_of(bare));
+        process.note_attributes(bare);
         if (single_values.count(settings.step)) process.put_nothing(frame_of(""), step_of(frame_of("")));
+    }
+
+    // Whether a frame with no array is one of the simulation's steps. A series may end with one that is not.
+    bool is_a_step(const Frame &bare) const {
+        if (bare.iteration.empty()) return settings.step.empty() || single_values.count(settings.step);
+        bool is_numbered = openpmd::number_in(bare.iteration) || Attribute(m_IO, bare.iteration + "/snapshot").scalar;
+        return is_numbered && step_of(bare) != blocks.latest_step;
     }
 
     Frame frame_of(const std::string &iteration) {

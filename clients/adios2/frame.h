@@ -24,6 +24,7 @@ struct Frame {
     const SingleValues &single_values;
     size_t adios2_step;
     std::string iteration; // its path, or empty if this is not openPMD
+    bool is_bare = false;  // the rank has put no array in it, and may not have defined any yet
     mutable std::optional<Names> paths{};
 
     const Names &attribute_paths() const; // of an iteration, only its own

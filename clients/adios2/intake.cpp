@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <string_view>
+#include <utility>
 
 #include "overlaps.h"
 
@@ -43,7 +44,7 @@ void check_seams(const Kind &kind, const Numbers &axes, const std::string &name,
         std::string why =
             "a block has only a part of " + quoted(name) + " along axis " + std::to_string(axis) + ".";
         if (at == axes.size()) throw Mistake("Give a `tile` that cuts more axes: " + why);
-        if (at < kind.tile.size() && (kind.periodic[at] || kind.halo[at] > kind.ghosts[at]))
+        if (!kind.has_domain && at < kind.tile.size() && (kind.periodic[at] || kind.halo[at] > kind.ghosts[at]))
             throw Mistake("Give `ghosts` as wide as the `halo`, and no `periodic`, where " + why);
     }
 }
@@ -55,6 +56,20 @@ void refuse_joined(const Kind &kind, const Arrays &arrays) {
             throw Mistake("Set kinds." + kind.name + ".local to true, if `position` may count from each " +
                           "rank's first block: only rank 0 knows where its blocks lie in the joined array " +
                           quoted(name) + ". Otherwise write a global array, or use the bridge.");
+}
+
+// The cells along the axes that are cut. The ghosts at the ends of the global arrays lie outside it.
+Numbers global_domain(const Kind &kind, size_t tile_axes, const Numbers &common, const Arrays &arrays) {
+    Numbers domain(tile_axes, INT64_MAX);
+    for (const auto &[name, blocks] : arrays) {
+        if (blocks[0].shape.empty())
+            throw Mistake("Write " + quoted(name) + " as a global array, or leave out `domain`: no rank knows " +
+                          "where a local or joined block lies.");
+        Numbers sizes = along(cut_axes(kind, tile_axes, name, blocks[0]), common.empty() ? *blocks[0].shape : common);
+        for (size_t axis = 0; axis < tile_axes; axis++)
+            domain[axis] = std::min(domain[axis], sizes[axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]));
+    }
+    return domain;
 }
 
 // The kind's openPMD components that are constant.
@@ -218,6 +233,7 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
             for (const Matched::Array &array : matched.arrays)
                 box.fields.emplace_hint(box.fields.end(), array.name,
                                         cropped(array[at], array.axes, sizes[at], common));
+        if (kind.has_domain) continue; // its boxes find no targets of their own, and it begins after the ghosts
         for (size_t axis = 0; axis < box.origin.size() && axis < kind.ghosts.size(); axis++)
             box.origin[axis] += kind.ghosts[axis];
         if (!box.origin.empty()) {
@@ -309,6 +325,7 @@ void Intake::begin_step() {
     ios.clear();
     parts = 0;
     local_rows = 0;
+    has_first_box = false;
 }
 
 std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t rank) {
@@ -324,27 +341,38 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     if (is_openpmd && !variables.empty() && frame.io.AttributeType("/openPMD").empty())
         throw Mistake("Let every rank write the attributes, which have the units and the constants: leave out "
                       "`attribute_writing_ranks`.");
-    if (!has_names && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
-    if (variables.empty()) return {};
+    if (!has_names && !frame.is_bare && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
+    if (variables.empty()) {
+        std::vector<Box> none(kind.has_domain && has_begun);
+        for (Box &box : none) box.is_none = true;
+        return none;
+    }
     const Written *leader = common_leader(variables, kind);
     Arrays arrays; // with a leader, only their first blocks
     for (const auto &[name, own] : variables)
         for (Block &block : arrays[name] = leader ? std::vector{own->blocks[0]} : own->all_blocks())
             block.among = own->puts;
-    if (rank && !kind.local) refuse_joined(kind, arrays);
+    if (rank && !kind.local && !kind.has_domain) refuse_joined(kind, arrays);
     settle_overlaps(arrays, kind, frame.blocks);
 
-    // With no `tile`, an openPMD mesh is one sample.
-    bool is_whole = is_openpmd && kind.tile.empty() && kind.species.empty() && !kind.bunch;
-    size_t tile_axes = is_whole ? arrays.begin()->second[0].count.size() : kind.tile.size();
+    // With no `tile`, an openPMD mesh is one sample, and so is a domain.
+    bool is_whole = is_openpmd && kind.tile.empty() && kind.species.empty() && !kind.bunch && !kind.has_domain;
+    size_t tile_axes = std::max(kind.tile.size(), kind.axes.size());
+    if (!tile_axes && (is_whole || kind.has_domain)) tile_axes = arrays.begin()->second[0].count.size();
     for (const auto &[name, blocks] : arrays)
         if (is_whole && blocks[0].count != blocks[0].shape)
-            throw Mistake("Give a `tile`: a block has only a part of " + quoted(name) + ".");
+            throw Mistake("Give a `tile`, or set `domain` to global: a block has only a part of " + quoted(name) + ".");
     const Numbers common = is_openpmd ? find_constants(kind, frame, root, arrays) : Numbers();
+    if (kind.has_domain) {
+        Numbers global = global_domain(kind, tile_axes, common, arrays);
+        if (!has_begun) domain = kind.domain.empty() ? global : kind.domain;
+        if (kind.domain.empty() && global != domain)
+            throw Mistake("Keep the shape of " + quoted(arrays.begin()->first) + ", since that is its `domain`.");
+    }
     std::vector<Box> boxes = leader ? match_followers(kind, frame, tile_axes, common, variables, *leader)
                                     : match_blocks(kind, frame, tile_axes, common, arrays);
     const Numbers size = boxes[0].fields.begin()->second.count;
-    if (!has_begun) tile = is_whole ? size : kind.tile;
+    if (!has_begun) tile = is_whole ? size : kind.tile.empty() ? domain : kind.tile;
     if (is_whole && size != tile) throw Mistake("Give a `tile` to a mesh that changes its size.");
     has_begun = true;
     std::set<std::string> fields;
@@ -387,8 +415,9 @@ void Intake::go_back_to(int64_t step) {
 }
 
 void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes) {
-    bool is_part = kind.target_after && has_puts(kind, frame);
+    bool is_part = kind.has_domain || (kind.target_after && has_puts(kind, frame));
     note_io(frame, is_part);
+    if (kind.has_domain) return join_domain(boxes);
     if (!is_part) return;
     // Local blocks have no place in an array, so their part must tell them from the step's others.
     bool is_by_io = frame.settings.repeated_step == Repeat::by_io;
@@ -403,6 +432,18 @@ void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box>
         else box.identity = identity_of({box.identity, is_local ? part : 0, rewinds});
     }
     parts++;
+}
+
+void Intake::join_domain(std::vector<Box> &boxes) {
+    if (!parts++) {
+        attempts++;
+        own_rewinds += latest_step <= std::exchange(attempted_step, latest_step);
+    }
+    if (!boxes.empty()) boxes[0].is_first = !std::exchange(has_first_box, true);
+}
+
+std::optional<int64_t> Intake::missed_rewinds() const {
+    return attempts > 1 ? std::optional(own_rewinds) : std::nullopt;
 }
 
 // Returns the shape that a mesh's components have in common, if they have one.
@@ -491,6 +532,8 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     headrace_declaration declared{};
     declared.mesh_axes = static_cast<int64_t>(tile.size());
     std::copy(tile.begin(), tile.end(), declared.tile);
+    std::copy(domain.begin(), domain.end(), declared.domain);
+    declared.coarsen = kind.coarsen;
     std::copy(kind.halo.begin(), kind.halo.end(), declared.halo);
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);
     for (size_t axis = 0; axis < kind.periodic.size(); axis++) // see check_seams

@@ -2,6 +2,7 @@
 // scalars.
 #pragma once
 #include <list>
+#include <optional>
 #include <set>
 
 #include "description.h"
@@ -22,6 +23,9 @@ struct Box {
     int64_t local_rows = 0; // how far it reaches along that
     // A late box is only counted. So it has no fields, if an earlier one has the same shapes.
     const Box *stand_in = nullptr;
+    // These are for a kind with a domain, which is put in each step.
+    bool is_none = false;  // the rank has no block, so this has no fields
+    bool is_first = false; // of an attempt at the step
 };
 
 // What the process remembers of a kind. It outlasts engines, since many programs open a new one for each
@@ -32,11 +36,11 @@ class Intake {
     void follow(int64_t step);
     void note_attributes(const Kind &kind, const Frame &frame) { description.note(kind, frame); }
 
-    // Empty if this rank has no block of the kind in this step. The boxes last until the next call.
+    // Empty if this rank has no block of the kind in this step: but see `is_none`. They last until the next call.
     // `rank` counts within the simulation, or the ensemble's member.
     std::vector<Box> boxes(const Kind &kind, const Frame &frame, int64_t rank);
 
-    // Whether the latest step has had a Put of this kind, and it is paired.
+    // Whether the latest step has had a Put of this kind, and it is paired. A kind with a domain needs no Put.
     bool is_in_step() const { return parts > 0; }
 
     // Whether the frame is of an earlier step or, by what `repeated_step` says, another attempt at the latest.
@@ -50,8 +54,12 @@ class Intake {
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;
 
+    // For a kind with a domain, if the rank's first box comes after its first step: the rewinds until then.
+    std::optional<int64_t> missed_rewinds() const;
+
   private:
     void begin_step();
+    void join_domain(std::vector<Box> &boxes);
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     Numbers find_constants(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &arrays);
     void complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box);
@@ -59,11 +67,14 @@ class Intake {
 
     bool has_names = false, has_begun = false;
     int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
-    Numbers tile;
+    Numbers tile, domain;
+    // Of a kind with a domain, as the C client counts them once there has been a box:
+    int64_t attempts = 0, own_rewinds = 0, attempted_step = -1;
     // Of the present attempt at the latest step:
     std::map<std::string, bool> ios; // those that have ended a frame, and whether with a Put of the kind
     int64_t parts = 0;               // the frames that had such a Put, if the kind is paired
     int64_t local_rows = 0;          // of their boxes together
+    bool has_first_box = false;
     struct Filled {
         Scalar value;
         std::string like; // the array whose blocks' sizes it takes

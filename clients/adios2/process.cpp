@@ -200,7 +200,7 @@ void Process::put(const Frame &frame, int64_t step) {
         for_kind(kind, step, [&] {
             boxes.push_back(intakes[kind.name].boxes(kind, frame, hr_rank_in_member(out)));
             intakes[kind.name].join_history(kind, frame, boxes.back());
-            if (boxes.back().empty()) return;
+            if (boxes.back().empty() || boxes.back()[0].is_none) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
             auto [first, is_new] = declared.try_emplace(kind.name, kind);
             if (first->second.cut() != kind.cut())
@@ -208,6 +208,8 @@ void Process::put(const Frame &frame, int64_t step) {
             if (!is_new) return check(hr_revise_attributes(out, kind.name.c_str(), declaration.attributes));
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
+            if (auto rewinds = intakes[kind.name].missed_rewinds())
+                check(hr_note_missed_steps(out, kind.name.c_str(), *rewinds));
         });
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
@@ -229,12 +231,12 @@ void Process::put(const Frame &frame, int64_t step) {
             std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
             lap();
             hr_note_gathering(out, {spent_s, excused_s, is_late(box), box.identity, outline ? outline->bytes : 0,
-                                    std::min(1 - odds, late / static_cast<double>(boxes[at].size()))});
+                                    std::min(1 - odds, late / static_cast<double>(boxes[at].size())), box.is_none});
             for_kind(kind, step, [&] {
-                check(headrace_put_at(out, step, kind.name.c_str(),
-                                      box.origin.empty() ? nullptr : box.origin.data(),
-                                      static_cast<int>(box.origin.size()), fields.data(),
-                                      static_cast<int>(fields.size()), nullptr));
+                check(headrace_put_part(out, step, kind.name.c_str(), box.is_first ? 0 : HEADRACE_NO_PART,
+                                        box.origin.empty() ? nullptr : box.origin.data(),
+                                        static_cast<int>(box.origin.size()), fields.data(),
+                                        static_cast<int>(fields.size()), nullptr));
             });
             spent_s = excused_s = 0;
             hr_start(&stopwatch);

@@ -69,6 +69,13 @@ struct Parameter {
         return flags;
     }
 
+    // None for `global`.
+    Numbers domain() const {
+        if (stripped(text) == "global") return {};
+        if (text.find_first_of("0123456789") == text.npos) refuse("global, or a size for each axis");
+        return numbers(1);
+    }
+
     int64_t one(const Numbers &numbers) const {
         if (numbers.size() > 1) refuse("one value");
         return numbers[0];
@@ -96,6 +103,8 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
     else if (word == "moving") kind.moving = given.one(given.flags());
     else if (word == "local") kind.local = given.one(given.flags());
     else if (word == "tile") kind.tile = given.numbers(1);
+    else if (word == "domain") kind.domain = given.domain(), kind.has_domain = true;
+    else if (word == "coarsen") kind.coarsen = given.one(given.numbers(1));
     else if (word == "axes") kind.axes = given.numbers(-HEADRACE_MAX_AXES);
     else if (word == "halo") kind.halo = given.numbers(0);
     else if (word == "ghosts") kind.ghosts = given.numbers(0);
@@ -109,13 +118,21 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
         throw Mistake(
             "Correct the parameter " + given.key +
             ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, local, tile, axes, "
-            "halo, ghosts, periodic, edge, bunch, target_after, targets or match.");
+            "domain, coarsen, halo, ghosts, periodic, edge, bunch, target_after, targets or match.");
 }
 
 // The C client checks the rest, when the kind is declared.
 void complete(Kind &kind) {
     std::string start = KINDS + kind.name + ".";
-    size_t axes = kind.tile.size();
+    if (kind.tile.empty()) kind.tile = kind.domain;
+    size_t axes = kind.tile.empty() && kind.has_domain ? kind.axes.size() : kind.tile.size();
+    std::string with_tile = kind.has_domain ? " only with a `tile` or `axes`." : " only with a `tile`.";
+    if (kind.coarsen > 1 && !kind.has_domain) throw Mistake("Give " + start + "coarsen only with a `domain`.");
+    if (!kind.domain.empty() && kind.domain.size() != axes)
+        throw Mistake("Give " + start + "domain a size for each axis of the `tile`, or set it to global.");
+    if (kind.has_domain && (kind.moving || kind.local || kind.bunch || !kind.species.empty()))
+        throw Mistake("Give " + start + "domain only to a mesh that stays where it is: leave out `moving`, " +
+                      "`local`, `bunch` and `species`.");
     if (axes > HEADRACE_MAX_AXES) throw Mistake("Give " + start + "tile at most 8 axes.");
     if ((axes || kind.moving) && (kind.bunch || !kind.species.empty()))
         throw Mistake("Give the kind " + quoted(kind.name) +
@@ -124,13 +141,13 @@ void complete(Kind &kind) {
                                 {"ghosts", &kind.ghosts},
                                 {"periodic", &kind.periodic},
                                 {"axes", &kind.axes}}) {
-        if (!values->empty() && !axes) throw Mistake("Give " + start + word + " only with a `tile`.");
+        if (!values->empty() && !axes) throw Mistake("Give " + start + word + with_tile);
         if (values != &kind.axes && values->size() <= 1)
             *values = Numbers(axes, values->empty() ? 0 : values->front());
         if (!values->empty() && values->size() != axes)
             throw Mistake("Give " + start + word + " a value for each axis of the `tile`.");
     }
-    if (kind.repeats_edge && !axes) throw Mistake("Give " + start + "edge only with a `tile`.");
+    if (kind.repeats_edge && !axes) throw Mistake("Give " + start + "edge" + with_tile);
     if (!kind.species.empty() && kind.target_after && kind.match.empty()) kind.match = kind.renamed("id");
 }
 
@@ -175,6 +192,7 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
             throw Mistake("Name an array in " + KINDS + name + ".take: single values alone make no sample.");
         kinds.push_back(kind);
     }
+    std::stable_partition(kinds.begin(), kinds.end(), [](const Kind &kind) { return kind.has_domain; });
 }
 
 bool Settings::brings_as_scalar(const Kind &kind, const std::string &variable) const {

@@ -15,9 +15,13 @@ struct Kind {
     bool optional = false, moving = false, local = false, repeats_edge = false;
     Numbers tile, axes, halo, ghosts, periodic; // the last three have a value for each axis of the tile
     int64_t bunch = 0, target_after = 0, targets = 0;
+    bool has_domain = false;
+    Numbers domain; // empty for `global`, which takes the arrays' shape
+    int64_t coarsen = 1;
 
     auto cut() const {
-        return std::tie(tile, axes, halo, ghosts, periodic, repeats_edge, bunch, target_after, targets, match);
+        return std::tie(tile, axes, halo, ghosts, periodic, repeats_edge, bunch, target_after, targets, match,
+                        has_domain, domain, coarsen);
     }
 
     // `E` takes `E` itself, and `E/x`, `E/y` and so on. With no `take`, every array is taken.
@@ -36,7 +40,7 @@ enum class Repeat {
 };
 
 struct Settings {
-    std::vector<Kind> kinds;
+    std::vector<Kind> kinds; // those with a domain first, since other ranks need their boxes
     std::string step; // the variable that holds the simulation's step, or empty to count
     Repeat repeated_step = Repeat::untold;
     bool members_finish = false; // a driver goes on to another member only once this one has ended well

@@ -9,6 +9,9 @@
 //
 // A step that runs out all the same *halves* its turn, a few times at most. What it gives up need not be copied
 // into the ring, so that buys some more time, and the part that is kept still lies all over the domain.
+//
+// The variables of a kind with a `domain` are *spared*. A sample needs blocks of many ranks, whose turns would
+// differ. So those are gathered for as long as there is time, and the others take turns in what is left.
 #pragma once
 #include "common.h"
 
@@ -20,6 +23,7 @@ struct Effort {
     bool ran_out = false;
     int halvings = 0;
     bool is_over = false; // it ran out after the last of those
+    bool is_over_for_spared = false; // it ran out as one of their blocks was copied
 
     double bought_part() const; // of its time
 };

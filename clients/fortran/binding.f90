@@ -21,6 +21,7 @@ module headrace_binding
         integer(c_int64_t) :: bunch = 0, target_after = 0
         type(c_ptr) :: attributes = c_null_ptr, match = c_null_ptr, axes = c_null_ptr
         integer(c_int64_t) :: targets = 0, edge = 0
+        integer(c_int64_t) :: domain(max_axes) = 0, coarsen = 0
     end type
 
     type, bind(c) :: headrace_receipt

@@ -84,10 +84,11 @@ contains
     end subroutine
 
     subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge, whole)
+                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
+        integer, intent(in), optional :: domain(:), coarsen
         integer(c_int32_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
@@ -96,30 +97,32 @@ contains
         integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
         if (present(origin)) widened = origin
         call declare(self, kind, tile, halo, ghosts, periodic, widened, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge, whole)
+                     stat, errmsg, axes, targets, edge, whole, domain, coarsen)
     end subroutine
 
     subroutine declare_at_int64(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge, whole)
+                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
+        integer, intent(in), optional :: domain(:), coarsen
         integer(c_int64_t), intent(in) :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         call declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge, whole)
+                     stat, errmsg, axes, targets, edge, whole, domain, coarsen)
     end subroutine
 
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
     !> `axes` are those that the tile's sizes are for, counted from 1, or from -1 for the last.
     subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                       stat, errmsg, axes, targets, edge, whole)
+                       stat, errmsg, axes, targets, edge, whole, domain, coarsen)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
+        integer, intent(in), optional :: domain(:), coarsen
         integer(c_int64_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
@@ -154,6 +157,12 @@ contains
             call reverse(int(merge(-axes, -axes - 1, axes > 0), c_int64_t), along)  ! C has them reversed
             declared%axes = c_loc(along)
         end if
+        if (present(domain)) then  ! to C, 0 would mean that none was given
+            fits = fits .and. (size(domain) == cut .or. .not. present(tile))
+            if (present(tile)) call reverse(int(merge(domain, -1, domain > 0), c_int64_t), declared%domain)
+            if (.not. present(tile)) declared%domain = 1  ! which the library refuses
+        end if
+        if (present(coarsen)) declared%coarsen = merge(coarsen, -1, coarsen > 0)
         if (present(bunch)) declared%bunch = bunch
         if (present(target_after)) declared%target_after = target_after
         if (present(targets)) declared%targets = targets
@@ -172,8 +181,8 @@ contains
         if (fits) then
             call report(self, status, stat, errmsg)
         else
-            call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin` and `axes` as many, and `halo`, " &
-                      //"`ghosts` and `periodic` one value or as many.", stat, errmsg)
+            call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin`, `axes` and `domain` as many, and " &
+                      //"`halo`, `ghosts` and `periodic` one value or as many.", stat, errmsg)
         end if
     contains
         subroutine reverse(given, reversed)
@@ -209,7 +218,8 @@ contains
     !> Each field is a name and then its array, or a single number. The arrays may be reused once this returns.
     !>
     !> `origin`, of integers of 4 or 8 bytes, places this put alone, as one of several boxes.
-    !> `part` numbers a step's puts of a paired kind, from 0 or 1. One that comes again says that the step is done again.
+    !> `part` numbers a step's puts of a kind that is paired or has a domain, from 0 or 1. One that comes again says
+    !> that the step is done again.
     !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
     !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.

@@ -40,6 +40,8 @@ class Declaration(c.Structure):
         ("match", c.c_char_p),
         ("axes", c.POINTER(c.c_int64)),
         *words("targets", "edge"),
+        ("domain", Axes),
+        *words("coarsen"),
     )
 
 
@@ -93,9 +95,10 @@ class NativeProducer:
 
     def declare(
         self, kind, *, tile=(), origin=None, bunch=None, target_after=None, match=None, attributes=None,
-        axes=None, targets=None, edge=None, whole=False, **per_axis,
+        axes=None, targets=None, edge=None, whole=False, coarsen=0, **per_axis,
     ):  # fmt: skip
         declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
+        declared.coarsen = coarsen
         declared.match = None if match is None else match.encode()
         declared.targets, declared.edge = targets or 0, {None: 0, "repeat": 1}.get(edge, -1)
         if axes is not None:

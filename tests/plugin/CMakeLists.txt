@@ -6,7 +6,7 @@ set(HEADRACE_FORTRAN OFF)
 add_subdirectory(../../clients clients)
 
 find_package(ADIOS2 REQUIRED COMPONENTS CXX PATH_SUFFIXES cmake/adios2)
-foreach(program writer replay calls drawn clocked)
+foreach(program writer replay calls drawn clocked boxes)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} adios2::cxx)
   target_link_options(${program} PRIVATE LINKER:--allow-shlib-undefined)  # the wheel finds its own libraries when run

@@ -1,6 +1,8 @@
 import pytest
 
-pytest.register_assert_rewrite("tests.plugin.rig", "tests.bridge.rig", "tests.system.rig")
+pytest.register_assert_rewrite(
+    "tests.plugin.rig", "tests.bridge.rig", "tests.system.rig", "tests.spanning.others"
+)
 
 from tests.plugin.rig import Rig, build  # noqa: E402
 

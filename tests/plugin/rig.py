@@ -34,6 +34,16 @@ def build(tmp_path_factory):
     return shared
 
 
+def write_xml(path, **ios):
+    lines = ["<adios-config>"]
+    for name, parameters in ios.items():
+        lines.append(f'<io name="{name}"><engine type="plugin">')
+        lines += [f'<parameter key="{k}" value={quoteattr(v)}/>' for k, v in (PLUGIN | parameters).items()]
+        lines.append("</engine></io>")
+    path.write_text("\n".join([*lines, "</adios-config>"]))
+    return path
+
+
 class Writer:
     """Makes a step for each line that it is sent, and answers with the step and its time in ADIOS2."""
 
@@ -75,15 +85,7 @@ class Rig(bridge.Rig):
         return running
 
     def xml(self, rank, **ios):
-        lines = ["<adios-config>"]
-        for name, parameters in ios.items():
-            lines.append(f'<io name="{name}"><engine type="plugin">')
-            lines += [
-                f'<parameter key="{k}" value={quoteattr(v)}/>' for k, v in (PLUGIN | parameters).items()
-            ]
-            lines.append("</engine></io>")
-        (path := self.root / f"{rank}.xml").write_text("\n".join([*lines, "</adios-config>"]))
-        return path
+        return write_xml(self.root / f"{rank}.xml", **ios)
 
     def rank(self, rank, *command, **variables):
         where = {"HEADRACE_RUN": self.directory, "HEADRACE_NODE": "feeder-0", "HEADRACE_RANK": rank}

@@ -18,7 +18,7 @@ def write(
     running = rig.launch(settings={"simulation": {"ranks": 1}, "staging": {"stock": "memory"}})
     until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
     arguments = steps, variables, blocks, stride, work_s, freeze_s, every, cold
-    writer = rig.rank(0, rig.built / "clocked", rig.xml(0, output=parameters), *arguments)
+    writer = rig.rank(0, rig.built / "clocked", rig.xml(0, output=parameters), *arguments, HEADRACE_START=1)
     allocations, said = writer.process.communicate(timeout=PATIENCE_S)
     assert (writer.process.returncode, said) == (0, "")
     return rig.finish(running), int(allocations)
@@ -39,6 +39,16 @@ def test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_
             assert values.tolist() == [1000 * (sample.step + name.startswith("target/")) + block] * 4
     assert times.total() > 0.1 * steps * blocks
     assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
+
+
+def test_a_kind_with_a_domain_takes_no_turns_and_the_others_leave_it_time(rig):
+    """It is put last, and takes half of the time that there is."""
+    kinds = {"kinds.k.take": "v0, v1, v2", "kinds.whole.take": "v3", "kinds.whole.domain": "global"}
+    write(rig, TILES | kinds, steps=24, variables=4, blocks=25, work_s=0.004)
+    for sample in rig.samples("whole"):
+        assert sample.fields["v3"].tolist() == np.repeat(1000 * sample.step + np.arange(25), 4).tolist()
+    assert {sample.step for sample in rig.samples("whole")} >= set(range(6, 24))
+    assert len({sample.position[0] for sample in rig.samples("k")}) == 25
 
 
 def test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing(rig):

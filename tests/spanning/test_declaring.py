@@ -14,23 +14,30 @@ from headrace.ring.reader import RingReader
 from tests.spanning.cases import KIND, PAIR, tiles, whole
 from tests.spanning.nodes import Nodes
 
+WRONG_DECLARATIONS = [
+    ({"domain": (8, 8)}, "Give a `tile` too"),
+    ({"tile": (4,), "coarsen": 2}, "`coarsen` only with them"),
+    ({"tile": (4,), "domain": 8}, "a size for each of the mesh's axes"),
+    (tiles((8,), (4, 4)), "a size for each axis of a `tile`"),
+    (tiles((8,), (9,)), "no larger than the `domain`"),
+    (tiles((8,), (4,), halo=9, periodic=True), "no larger than the `domain`"),
+    (tiles((8,), (4,), halo=1, ghosts=1), "beyond the `domain`"),
+    (tiles((9,), (4,), coarsen=2), "divides"),
+    (tiles((8,), (4,), halo=1, periodic=True, coarsen=2), "divides"),
+    (tiles((8,), (4,), coarsen=0), "from 1"),
+    (tiles((1 << 30, 1 << 30), (4, 4)), "at most 2"),
+]
+WRONG_BOXES = [
+    ((6, 0), np.zeros((4, 6)), r"Rank 3, step 5: Keep each box within .* the cell \(8, 0\)"),
+    ((0, -2), np.zeros((4, 6)), r"the cell \(0, -2\)"),
+    ((1, 0), np.zeros((4, 6)), "`coarsen=2` divides"),
+    ((0, 0), np.zeros((4, 5)), "`coarsen=2` divides"),
+    ((0, 0), np.zeros((4, 6), int), "floating-point"),
+    ((0, 0), np.zeros((4, 6, 0)), "some bytes in each cell"),
+]
 
-@pytest.mark.parametrize(
-    ("declared", "words"),
-    [
-        ({"domain": (8, 8)}, "Give a `tile` too"),
-        ({"tile": (4,), "coarsen": 2}, "`coarsen` only with them"),
-        ({"tile": (4,), "domain": 8}, "a size for each of the mesh's axes"),
-        (tiles((8,), (4, 4)), "a size for each axis of a `tile`"),
-        (tiles((8,), (9,)), "no larger than the `domain`"),
-        (tiles((8,), (4,), halo=9, periodic=True), "no larger than the `domain`"),
-        (tiles((8,), (4,), halo=1, ghosts=1), "beyond the `domain`"),
-        (tiles((9,), (4,), coarsen=2), "divides"),
-        (tiles((8,), (4,), halo=1, periodic=True, coarsen=2), "divides"),
-        (tiles((8,), (4,), coarsen=0), "from 1"),
-        (tiles((1 << 30, 1 << 30), (4, 4)), "at most 2"),
-    ],
-)
+
+@pytest.mark.parametrize(("declared", "words"), WRONG_DECLARATIONS)
 def test_a_wrong_declaration_is_refused(declared, words):
     with pytest.raises((TypeError, ValueError), match=words):
         declare(**declared)
@@ -43,17 +50,7 @@ def test_it_needs_the_number_of_its_start_and_no_weights_by_rank():
         Nodes(1, Config(drops=DropSettings("weighted", rank_weights={"0": 2.0}))).rank(0, 0, **whole(8))
 
 
-@pytest.mark.parametrize(
-    ("origin", "array", "words"),
-    [
-        ((6, 0), np.zeros((4, 6)), r"Rank 3, step 5: Keep each box within .* the cell \(8, 0\)"),
-        ((0, -2), np.zeros((4, 6)), r"the cell \(0, -2\)"),
-        ((1, 0), np.zeros((4, 6)), "`coarsen=2` divides"),
-        ((0, 0), np.zeros((4, 5)), "`coarsen=2` divides"),
-        ((0, 0), np.zeros((4, 6), int), "floating-point"),
-        ((0, 0), np.zeros((4, 6, 0)), "some bytes in each cell"),
-    ],
-)
+@pytest.mark.parametrize(("origin", "array", "words"), WRONG_BOXES)
 def test_a_wrong_box_is_refused_and_nothing_is_put(origin, array, words):
     rank = Nodes(1).rank(3, 0, **whole(8, 6, coarsen=2))
     with pytest.raises(ValueError, match=words):

@@ -85,7 +85,8 @@ typedef struct {
 #define HEADRACE_REPEAT 1
 
 /* As `periodic`: your word that the array spans that axis, so that a halo may wrap round it. With 1 a halo that
- * is wider than `ghosts` is refused, since a part of the axis would wrap round itself. */
+ * is wider than `ghosts` is refused, since a part of the axis would wrap round itself. With a `domain`, the
+ * halo wraps round that, and 1 will do. */
 #define HEADRACE_WHOLE 2
 /* The same, until a put has an origin. It is for bindings whose declarations can go without one. */
 #define HEADRACE_UNPLACED 3
@@ -105,6 +106,10 @@ typedef struct {
     const int64_t *axes; /* which `mesh_axes` axes are the mesh's, with -1 for the last; NULL for the first */
     int64_t targets;                     /* a window instead of a pair: this many, `target_after` apart */
     int64_t edge;                        /* HEADRACE_REPEAT, or else a halo needs `ghosts` or `periodic` */
+    /* The whole mesh's cells. Tiles then lie on that, and span boxes and ranks: see docs/guides/whole-fields.md.
+     * Every rank must put the kind at each of its steps, with a shape of 0 if it has no box. */
+    int64_t domain[HEADRACE_MAX_AXES];
+    int64_t coarsen; /* with a `domain`: average cubes of so many cells a side */
 } headrace_declaration;
 
 /* What became of one put: offered = kept + the four counts of drops. It needs no freeing. */
@@ -152,9 +157,9 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
                                 int origin_axes, const headrace_field *fields, int field_count,
                                 headrace_receipt *receipt);
 
-/* The same for a kind with `target_after`: `part` numbers the step's puts from 0. A part that comes again begins
- * a new incarnation, as the step is being done again. Rows that are matched by id need it if a step has several
- * puts. */
+/* The same for a kind with `target_after` or a `domain`: `part` numbers the step's puts from 0. A part that comes
+ * again begins a new incarnation, as the step is being done again. Rows that are matched by id need it if a step
+ * has several puts. */
 headrace_status headrace_put_part(headrace *out, int64_t step, const char *kind, int64_t part,
                                   const int64_t *origin, int origin_axes, const headrace_field *fields,
                                   int field_count, headrace_receipt *receipt);

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "domain.h"
 #include "whole.h"
 
 #define TIME_FILL 0.8
@@ -90,7 +91,9 @@ void hr_begin_kind(Draws *draws, KindDraws *kind, const headrace_declaration *de
         kind->later_steps = declared->target_after ? MAX(1, declared->targets) : 0;
         kind->span = MIN(declared->target_after, INT64_MAX / SPANS / MAX(1, declared->targets)) * kind->later_steps;
         kind->is_whole = hr_cut_axes(declared);
-        kind->is_one_piece = hr_is_matched_by_id(declared);
+        kind->is_spared = kind->is_common = hr_has_domain(declared);
+        kind->is_one_piece = kind->is_common || hr_is_matched_by_id(declared);
+        if (kind->is_common) kind->span = 0;
         forget_shortage(kind, SHARE_STEPS);
     }
     budget->expected_puts = MAX(budget->expected_puts, kind->load.puts);
@@ -135,6 +138,7 @@ void hr_ask(KindDraws *kind, Size size, int64_t pieces) {
     Asked *asked = &kind->asked;
     /* The odds that the keep rate has anything of it copied, and how much that is. */
     double copied = MIN(1, size.keep_share * (double)size.samples * (double)(1 + kind->later_steps));
+    if (kind->is_common) copied = size.bytes ? size.keep_share : 0;
     if (!copied) return;
     double bytes = (double)size.room_bytes * (kind->is_whole ? 1 : size.keep_share / copied);
     asked->slots += copied;

@@ -40,7 +40,7 @@ typedef struct KindDraws {
     int64_t put_in;         /* the number of the latest budget in which it was put, plus 1 */
     uint64_t number;
     int64_t later_steps, span;
-    bool is_whole, is_one_piece, is_spared;
+    bool is_whole, is_one_piece, is_spared, is_common;
     Odds now, past[SHARE_STEPS];
     int64_t steps, easy_steps;
     StepNeeds load;
@@ -59,7 +59,7 @@ typedef struct {
 /* What the draws need to know of a put. */
 typedef struct {
     int64_t samples, bytes, room_bytes;
-    double keep_share;
+    double keep_share; /* or for a kind with a domain, the share of its steps that the keep rate would have copied */
 } Size;
 
 /* Before the budget's next step. It takes back what the feeder has finished with. */

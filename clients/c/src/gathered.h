@@ -10,6 +10,7 @@ typedef struct {
     int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
     int64_t bytes; /* unless 0, those of a late put, which then gives only some of its fields */
     double late_part; /* of the kind's boxes in this step, that lost in a draw */
+    bool has_no_box;  /* of a kind that has a domain, and has been put before. No fields are given. */
 } Gathering;
 
 /* It holds for the next put. */
@@ -17,6 +18,10 @@ void hr_note_gathering(headrace *out, Gathering gathering);
 
 /* For a kind that was declared with attributes: its later puts have these instead. */
 headrace_status hr_revise_attributes(headrace *out, const char *kind, const char *attributes);
+
+/* Before the first put of a kind with a domain, if other ranks have put it at earlier steps: this rank could not,
+ * since only a box shows the fields. It then copies all steps that their windows may await. */
+headrace_status hr_note_missed_steps(headrace *out, const char *kind, int64_t rewinds);
 
 /* Further values of a ring's `closed`: see ring/layout.py. */
 #define HR_UNKNOWN ((headrace_ending)3)

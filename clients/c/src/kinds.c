@@ -5,6 +5,7 @@
 #include <string.h>
 #include <xxhash.h>
 
+#include "domain.h"
 #include "status.h"
 #include "text.h"
 #include "whole.h"
@@ -51,6 +52,7 @@ void hr_free_kinds(Kind *kinds) {
         free((char *)kinds->declared.match);
         free(kinds->schema);
         free(kinds->boxes.places);
+        free(kinds->spanning.begun);
         free(kinds);
     }
 }
@@ -114,6 +116,8 @@ static bool same_but_for_origin(headrace_declaration one, headrace_declaration o
     if (strcmp(one.match ? one.match : "", other.match ? other.match : "")) return false;
     if (!one.axes != !other.axes || one.mesh_axes != other.mesh_axes) return false;
     if (one.axes && memcmp(one.axes, other.axes, (size_t)one.mesh_axes * sizeof *one.axes)) return false;
+    one.coarsen = MAX(1, one.coarsen);
+    other.coarsen = MAX(1, other.coarsen);
     one.axes = other.axes;
     one.attributes = other.attributes;
     one.match = other.match;
@@ -155,6 +159,8 @@ static void write_cut(FILE *text, const headrace_declaration *declared) {
     write_numbers(text, ",\"halo\":", declared->halo, declared->mesh_axes);
     write_numbers(text, ",\"ghosts\":", declared->ghosts, declared->mesh_axes);
     if (declared->axes) write_numbers(text, ",\"along\":", declared->axes, declared->mesh_axes);
+    if (hr_has_domain(declared)) write_numbers(text, ",\"domain\":", declared->domain, declared->mesh_axes);
+    if (declared->coarsen > 1) fprintf(text, ",\"coarsen\":%ld", declared->coarsen);
     fputs(",\"periodic\":[", text);
     for (int axis = 0; axis < declared->mesh_axes; axis++)
         fprintf(text, axis ? ",%s" : "%s", declared->periodic[axis] ? "true" : "false");

@@ -2,6 +2,7 @@
 #pragma once
 #include "draws.h"
 #include "fields.h"
+#include "spanning.h"
 #include "writer.h"
 
 enum { MAX_KINDS = 256 };
@@ -31,6 +32,7 @@ typedef struct Kind {
     uint64_t fields_hash;            /* of what the schema says of its fields */
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     KindDraws draws;
+    Spanning spanning; /* if it has a domain */
     int64_t awaited_whole_in; /* the last budget in which each of its puts was a target, for rows with ids */
     SeenBoxes boxes;
     Outline outlines[OUTLINES]; /* by their hashes */

@@ -292,10 +292,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     return HEADRACE_OK;
 }
 
-int64_t headrace_member(const headrace *out) {
-    int64_t size = out ? out->rank.settings.ranks_per_member : 0;
-    return size ? out->rank.settings.rank / size : 0;
-}
+int64_t headrace_member(const headrace *out) { return out ? hr_member(&out->rank.settings) : 0; }
 
 int64_t hr_rank_in_member(const headrace *out) {
     return out->rank.settings.rank - headrace_member(out) * out->rank.settings.ranks_per_member;
@@ -325,6 +322,7 @@ static headrace_status declare(headrace *out, const char *name, const headrace_d
     hr_start(&out->rank.stopwatch);
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     headrace_status status = hr_check_held_out(&out->rank.settings, declaration);
+    if (!status) status = hr_check_spanning(&out->rank.settings, declaration);
     if (!status) status = hr_declare(kind, declaration);
     kind->is_misdeclared = status && !kind->schema && !hr_cut_axes(&kind->declared);
     hr_forget_unused_kind(&out->rank.kinds);
@@ -346,6 +344,15 @@ headrace_status hr_revise_attributes(headrace *out, const char *name, const char
     TRY(check_open(out));
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     return hr_revise(kind, attributes, &out->rank.writer);
+}
+
+headrace_status hr_note_missed_steps(headrace *out, const char *name, int64_t rewinds) {
+    Kind *kind;
+    TRY(check_open(out));
+    TRY(hr_find_kind(&out->rank.kinds, name, &kind));
+    kind->spanning.has_missed_steps = true;
+    kind->spanning.rewinds = rewinds;
+    return HEADRACE_OK;
 }
 
 headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,

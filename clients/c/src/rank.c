@@ -4,6 +4,7 @@
 #include <string.h>
 #include <xxhash.h>
 
+#include "domain.h"
 #include "samples.h"
 #include "status.h"
 #include "whole.h"
@@ -22,7 +23,8 @@ typedef struct {
     bool is_first;   /* of its step */
     int64_t number;  /* of its step's budget */
     int64_t room_bytes;
-    int64_t pieces, won; /* as how many it is drawn, and how many of those won */
+    int64_t pieces; /* as how many it is drawn */
+    Permutation permutation;
     int64_t allowed; /* the priorities that the keep rate and its draw leave */
     bool is_target;
     Chain chain;           /* that waited for it */
@@ -30,11 +32,16 @@ typedef struct {
     PutEntry entry;
 } Put;
 
+/* Whether a kind's boxes and parts must be told apart within a step. */
+static bool is_followed(const headrace_declaration *declared) {
+    return declared->target_after || hr_has_domain(declared);
+}
+
 /* As _box in producer/rank.py: what a paired put shares with its target. */
 static headrace_status find_box(Put *put, int64_t given) {
     const headrace_declaration *declared = &put->kind->declared;
     put->entry.box = given ? given : put->earlier_puts;
-    if (!declared->target_after || hr_is_matched_by_id(declared)) return HEADRACE_OK;
+    if (!is_followed(declared) || hr_is_matched_by_id(declared)) return HEADRACE_OK;
     if (!given) put->entry.box = (int64_t)(XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * 8) >> 1);
     if (!hr_has_box(put->kind, put->entry.box, put->number)) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -47,8 +54,9 @@ static headrace_status find_box(Put *put, int64_t given) {
 static headrace_status heed_part(const Rank *rank, Put *put) {
     const headrace_declaration *declared = &put->kind->declared;
     bool is_numbered = put->part != HEADRACE_NO_PART;
-    if (is_numbered && (put->part < 0 || !declared->target_after))
-        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `part` in numbers from 0, and only with `target_after`.");
+    if (is_numbered && (put->part < 0 || !is_followed(declared)))
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Give `part` in numbers from 0, and only with `target_after` or a `domain`.");
     if (!is_numbered && (rank->gathering.box || !hr_is_matched_by_id(declared))) return HEADRACE_OK;
     put->part = MAX(0, put->part);
     put->is_again = put->entry.step == rank->step && hr_has_box(put->kind, ~put->part, rank->budget.number);
@@ -71,6 +79,39 @@ static headrace_status check_arrays(Rank *rank, Put *put, bool is_named, const h
     return HEADRACE_OK;
 }
 
+static headrace_status check_count(const Put *put) {
+    if (put->entry.samples <= MAX_COUNT - put->entry.first) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
+}
+
+static headrace_status check_origin(Put *put) {
+    if (put->origin) return hr_check_origin(&put->kind->declared, put->origin, put->origin_axes);
+    put->origin = put->kind->declared.origin;
+    return HEADRACE_OK;
+}
+
+static headrace_status add_part(const Put *put) {
+    if (put->part == HEADRACE_NO_PART) return HEADRACE_OK;
+    return hr_add_box(put->kind, ~put->part, put->number, 2 * put->earlier_puts + 1);
+}
+
+/* The rest of `check`, for a kind with a domain. Its samples depend on the step and the origin, so no outline serves. */
+static headrace_status check_box(Rank *rank, Put *put, const headrace_field *given, int count) {
+    Kind *kind = put->kind;
+    TRY(hr_prepare_spanning(&kind->spanning));
+    if (rank->gathering.has_no_box) return add_part(put);
+    TRY(check_arrays(rank, put, true, given, count));
+    TRY(check_origin(put));
+    if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
+    TRY(hr_place_box(&put->fields, &kind->declared, put->origin, rank->settings.rank, put->entry.step,
+                     &put->entry.samples));
+    TRY(check_count(put));
+    if (put->fields.bytes) TRY(find_box(put, 0));
+    if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
+    if (put->fields.bytes) TRY(hr_add_box(kind, put->entry.box, put->number, 2 * put->earlier_puts));
+    return add_part(put);
+}
+
 static headrace_status check(Rank *rank, Put *put, const char *name, const headrace_field *given, int count) {
     int64_t step = put->entry.step;
     if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
@@ -90,6 +131,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     put->began = rank->stopwatch.since - rank->stopwatch.excused_s;
     double spare_s = (is_fresh ? budget->deadline_s : hr_spare_s(budget)) - rank->gathering.spent_s;
     put->stop_at = rank->gathering.is_late ? 0 : put->began + spare_s;
+    if (hr_has_domain(&kind->declared)) return check_box(rank, put, given, count);
     /* Any number of puts may copy nothing, so those of one outline are checked once. */
     bool is_likely_dropped = put->earlier_puts >= FIRST_PUTS && (kind->draws.now.share < 1 || spare_s <= 0 ||
                                                                  hr_slots_for_puts(&rank->writer) < 2);
@@ -104,10 +146,8 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     } else {
         TRY(check_arrays(rank, put, name, given, count));
     }
-    if (put->origin) TRY(hr_check_origin(declared, put->origin, put->origin_axes));
-    else put->origin = declared->origin;
-    if (put->entry.samples > MAX_COUNT - put->entry.first)
-        return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
+    TRY(check_origin(put));
+    TRY(check_count(put));
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
     TRY(find_box(put, rank->gathering.box));
@@ -116,8 +156,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (hash) *outline = (Outline){hash, put->entry.samples, put->fields.bytes, put->room_bytes};
     if (!declared->target_after) return HEADRACE_OK;
     TRY(hr_add_box(kind, put->entry.box, put->number, 2 * put->earlier_puts));
-    if (put->part == HEADRACE_NO_PART) return HEADRACE_OK;
-    return hr_add_box(kind, ~put->part, put->number, 2 * put->earlier_puts + 1);
+    return add_part(put);
 }
 
 void hr_heed_share(Rank *rank) {
@@ -157,7 +196,45 @@ static Size size_of(const Put *put) {
     return (Size){put->entry.samples, put->fields.bytes, put->room_bytes, put->entry.keep_share};
 }
 
-/* Adds a put to its step, and makes its draw for the kind's share. */
+/* These two make a put's draws, for the keep rate and for the kind's share. They return what it asks for. */
+static Size draw_alone(Rank *rank, Put *put) {
+    PutEntry *entry = &put->entry;
+    const KindDraws *draws = &put->kind->draws;
+    put->pieces = hr_pieces(&rank->draws, draws, size_of(put), &rank->writer);
+    int64_t won = put->pieces;
+    double expected = (double)put->pieces * draws->now.share;
+    entry->odds = (float)(MIN(1, expected) * (1 - rank->gathering.late_part));
+    if (draws->now.share < 1)
+        won = (int64_t)(expected + 1 - hr_draw_put(&rank->draws, draws, entry->step, entry->box, rank->budget.puts));
+    if (draws->span) {
+        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box}, !entry->samples);
+        bool is_awaited_whole = rank->budget.number && put->kind->awaited_whole_in == rank->budget.number;
+        put->is_target = put->chain.steps_left > 0 || is_awaited_whole;
+    }
+    if (won || put->is_target || !rank->draws.is_crowded)
+        put->permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
+    double wanted = entry->keep_share * (double)entry->samples + put->permutation.dither;
+    entry->wanted = MIN(entry->samples, (int64_t)wanted);
+    entry->cut_reason = draws->now.reason;
+    put->allowed = (entry->wanted * won + put->pieces - 1) / put->pieces;
+    return size_of(put);
+}
+
+static Size draw_in_common(Rank *rank, Put *put) {
+    const Settings *settings = &rank->settings;
+    Kind *kind = put->kind;
+    Size size = size_of(put);
+    put->pieces = 1;
+    put->is_target = true; /* any box may be another rank's, so none gives way to the other kinds' targets */
+    put->permutation = hr_draw(settings->seed, settings->rank, &put->entry, kind->name);
+    double draw = hr_common_draw(settings->seed, hr_member(settings), kind->name, put->entry.step);
+    if (hr_decide(&kind->spanning, &kind->draws, &kind->declared, &rank->writer, draw, put->permutation.dither,
+                  &put->entry, &size.keep_share))
+        put->allowed = put->entry.wanted;
+    return size;
+}
+
+/* Adds a put to its step, and makes its draws. */
 static void enter(Rank *rank, Put *put) {
     Writer *writer = &rank->writer;
     PutEntry *entry = &put->entry;
@@ -176,22 +253,13 @@ static void enter(Rank *rank, Put *put) {
     double keep_share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name);
     entry->keep_share = MIN(1, keep_share);
 
-    put->won = put->pieces = hr_pieces(&rank->draws, draws, size_of(put), writer);
-    double expected = (double)put->pieces * draws->now.share;
-    entry->odds = (float)(MIN(1, expected) * (1 - rank->gathering.late_part));
-    if (draws->now.share < 1)
-        put->won = (int64_t)(expected + 1 - hr_draw_put(&rank->draws, draws, entry->step, entry->box, rank->budget.puts));
+    Size size = draws->is_common ? draw_in_common(rank, put) : draw_alone(rank, put);
     rank->budget.puts++;
     draws->asked.puts++;
     draws->asked.samples += entry->samples;
     draws->asked.slots++;
     /* What was never gathered shows no need, and to keep some for it would starve the rest. */
-    if (!rank->gathering.is_late && hr_may_fit(draws, size_of(put), writer)) hr_ask(draws, size_of(put), put->pieces);
-    if (draws->span) {
-        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box}, !entry->samples);
-        bool is_awaited_whole = rank->budget.number && put->kind->awaited_whole_in == rank->budget.number;
-        put->is_target = put->chain.steps_left > 0 || is_awaited_whole;
-    }
+    if (!rank->gathering.is_late && hr_may_fit(draws, size, writer)) hr_ask(draws, size, put->pieces);
     double spare_s = hr_spare_s(&rank->budget) - (put->is_target ? 0 : rank->chains.due.seconds);
     put->stop_at = spare_s > 0 ? MIN(put->stop_at, put->began + spare_s) : 0;
 }
@@ -244,18 +312,41 @@ static double copy_whole(Rank *rank, Put *put) {
     return done * (double)bytes;
 }
 
-static double copy_rows(Rank *rank, Put *put, const Permutation *permutation) {
+/* As BoxCopier.copy in producer/spanning.py. */
+static double copy_box(Rank *rank, Put *put, bool is_stopped) {
+    Writer *writer = &rank->writer;
+    const Kind *kind = put->kind;
+    double done = 0;
+    if (!put->fields.bytes) return 0;
+    if (!is_stopped && kind->spanning.is_awaited) {
+        bool may_fit = hr_may_fit(&kind->draws, size_of(put), writer);
+        if (may_fit && put->stop_at) {
+            /* Boxes that wait for other nodes may take half of the room. */
+            hr_grow(writer, 2 * writer->extents.in_use + STEPS_OF_ROOM * put->room_bytes);
+            done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, &put->entry, put->allowed,
+                                 put->stop_at);
+            hr_finish_copying();
+        } else {
+            put->entry.cut_reason = may_fit ? CUT_DEADLINE : CUT_RING_FULL;
+        }
+        rank->draws.was_cut |= may_fit && !writer->chunk_count && !rank->gathering.is_late;
+    }
+    if (!writer->chunk_count) hr_copy_placing(writer, &put->fields, &kind->declared, put->origin);
+    return done * (double)put->room_bytes;
+}
+
+static double copy_rows(Rank *rank, Put *put) {
     PutEntry *entry = &put->entry;
     int64_t most = put->allowed, lost_for = entry->cut_reason;
     if (rank->chains.due.puts)
         most = MIN(most, (int64_t)((__int128)entry->samples * room_beside_targets(rank, put->room_bytes) / put->room_bytes));
-    hr_copy_samples(&rank->writer, &put->fields, permutation, entry, most, put->stop_at);
+    hr_copy_samples(&rank->writer, &put->fields, &put->permutation, entry, most, put->stop_at);
     if (entry->kept == put->allowed) entry->cut_reason = lost_for;
     return (double)put->room_bytes * (double)entry->kept / (double)entry->samples;
 }
 
 /* As much as its draw, the time and the room allow. */
-static double copy(Rank *rank, Put *put, const Permutation *permutation, const headrace_field *given, int count) {
+static double copy(Rank *rank, Put *put, const headrace_field *given, int count) {
     const headrace_declaration *declared = &put->kind->declared;
     int64_t samples;
     /* If only its outline was looked at, then they are right, but there may be no memory to list them. */
@@ -267,7 +358,7 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, const h
         put->entry.cut_reason = CUT_RING_FULL;
         return 0;
     }
-    double bytes = hr_cut_axes(declared) ? copy_whole(rank, put) : copy_rows(rank, put, permutation);
+    double bytes = hr_cut_axes(declared) ? copy_whole(rank, put) : copy_rows(rank, put);
     hr_finish_copying();
     return bytes;
 }
@@ -321,30 +412,27 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     PutEntry *entry = &put->entry;
     enter(rank, put);
     double copied_bytes = 0;
-    Permutation permutation = {.stride = 1};
-    if (put->won || put->is_target || !rank->draws.is_crowded)
-        permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
-    entry->wanted = MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
-    put->allowed = (entry->wanted * put->won + put->pieces - 1) / put->pieces;
+    bool is_common = put->kind->draws.is_common, is_stopped = load(&writer->ring->header.stopped);
     bool asks = put->allowed || (put->is_target && entry->samples), is_late = !put->stop_at;
-    bool has_slot = find_slot(rank, put, asks && !is_late);
-    entry->cut_reason = asks && is_late ? CUT_DEADLINE : put->kind->draws.now.reason;
+    bool has_slot = find_slot(rank, put, is_common || (asks && !is_late));
+    if (asks && is_late && !is_common) entry->cut_reason = CUT_DEADLINE;
     if (!has_slot) {
         entry->wanted = entry->samples;
         entry->cut_reason = CUT_RING_FULL;
-    } else if (load(&writer->ring->header.stopped)) {
+    } else if (is_stopped) {
         put->allowed = 0;
         entry->wanted = entry->samples;
         entry->cut_reason = CUT_RUN_ENDED;
-    } else if (asks && !is_late) {
-        copied_bytes = copy(rank, put, &permutation, given, count);
+    } else if (asks && !is_late && !is_common) {
+        copied_bytes = copy(rank, put, given, count);
     }
+    if (has_slot && is_common) copied_bytes = copy_box(rank, put, is_stopped);
     if (entry->kept < put->allowed && !rank->gathering.is_late && hr_may_fit(&put->kind->draws, size_of(put), writer))
         rank->draws.was_cut = true;
-    if (!entry->kept) entry->odds = 1;
+    if (!entry->kept && !is_common) entry->odds = 1;
     charge(rank, put, copied_bytes);
 
-    headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &permutation);
+    headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &put->permutation);
     if (has_slot) {
         rank->draws.slots.taken += writer->chunk_count;
         for (int i = 0; i < writer->chunk_count; i++) rank->draws.room.taken += hr_aligned(writer->chunks[i].bytes);
@@ -361,6 +449,7 @@ headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part,
     Put put = {.part = part,
                .origin = origin,
                .origin_axes = origin_axes,
+               .permutation = {.stride = 1},
                .entry = {.step = step, .put_at = hr_start(&rank->stopwatch)}};
     headrace_status status = check(rank, &put, kind, fields, field_count);
     if (!status && put.is_first) status = begin_step(rank, &put);

@@ -12,6 +12,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "domain.h"
 #include "status.h"
 #include "toml.h"
 
@@ -80,6 +81,7 @@ static bool note_rank_weight(Settings *settings, const char *ranks, double weigh
     if (end && *end == '-') end = read_natural(end + 1, 10, &last);
     if (!settings->rank_weight && first <= settings->rank && settings->rank <= last)
         settings->rank_weight = weight;
+    settings->has_rank_weights = true;
     settings->least_rank_weight = MIN(settings->least_rank_weight, weight);
     return end && !*end;
 }
@@ -290,6 +292,21 @@ headrace_status hr_check_held_out(const Settings *settings, const headrace_decla
                    "that a pair or window spans: it is held out only if all its steps are. "
                    "(To resume an older run that had such pairs, set run.format = 5.)",
                    2.0 * (double)targets * (double)declared->target_after);
+}
+
+headrace_status hr_check_spanning(const Settings *settings, const headrace_declaration *declared) {
+    if (!declared || !hr_has_domain(declared)) return HEADRACE_OK;
+    if (settings->has_rank_weights)
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Leave `drops.rank_weights` out: a sample of a kind with a `domain` has no one rank.");
+    if (settings->start) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_RUN,
+                   "Set HEADRACE_START to one number for all ranks, 1 or more, and to a higher one at each new "
+                   "start of the simulation: a kind with a `domain` joins only the boxes of one start.");
+}
+
+int64_t hr_member(const Settings *settings) {
+    return settings->ranks_per_member ? settings->rank / settings->ranks_per_member : 0;
 }
 
 /* The SHA-256 of one text followed by another. */

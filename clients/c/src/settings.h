@@ -22,7 +22,7 @@ typedef struct {
     int64_t rank, ring_bytes, memory_bytes; /* the last is 0 if run.toml leaves it to the machine */
     int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/settings/ensemble.py */
     int64_t start;                          /* the number in HEADRACE_START, or 0 */
-    bool has_ring_mb;
+    bool has_ring_mb, has_rank_weights;
     uint64_t seed;
     int64_t run_id, format; /* 0 if run.toml has none */
     char *first_keeper;     /* NULL if it has none */
@@ -44,6 +44,12 @@ double hr_weight(const Settings *settings, const char *kind);
 
 /* Refuses pairs and windows that are too long for the stretches that are held out. NULL passes. */
 headrace_status hr_check_held_out(const Settings *settings, const headrace_declaration *declared);
+
+/* As check_spanning in producer/spanning.py. A declaration with no `domain` passes, and so does NULL. */
+headrace_status hr_check_spanning(const Settings *settings, const headrace_declaration *declared);
+
+/* 0 unless the run is an ensemble. */
+int64_t hr_member(const Settings *settings);
 
 headrace_status hr_sign(Key *signature, const void *key, size_t key_bytes, const void *text,
                         size_t text_bytes);

@@ -3,6 +3,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "domain.h"
 #include "status.h"
 #include "text.h"
 
@@ -17,7 +18,7 @@ static bool within(int64_t number, int64_t least) { return least <= number && nu
 
 /* As Declaration.check_placing in ring/declaration.py. */
 static headrace_status check_wrapping(const headrace_declaration *declared, bool has_origin) {
-    for (int axis = 0; axis < declared->mesh_axes; axis++) {
+    for (int axis = 0; axis < declared->mesh_axes && !hr_has_domain(declared); axis++) {
         int64_t periodic = declared->periodic[axis];
         bool is_whole = periodic == HEADRACE_WHOLE || (periodic == HEADRACE_UNPLACED && !has_origin);
         if (periodic && declared->halo[axis] > declared->ghosts[axis] && !is_whole)
@@ -66,6 +67,7 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
                            "Give `origin` one number for each axis that is cut, which makes %d.",
                            hr_cut_axes(declared));
     }
+    TRY(hr_check_domain(declared));
     for (int axis = 0; axis < declared->mesh_axes && !declared->edge; axis++)
         if (declared->halo[axis] > declared->ghosts[axis] && !declared->periodic[axis])
             return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -149,7 +151,7 @@ static headrace_status check_whole(Field *field, const Field *first,
     int64_t bytes = field->item_bytes;
     for (int axis = axes; axis < given->ndim; axis++) bytes *= given->shape[axis];
     *cell_bytes = MIN(MAX_PUT_BYTES, *cell_bytes + bytes);
-    return HEADRACE_OK;
+    return hr_check_cells(field, bytes, declared);
 }
 
 static headrace_status check_ids(const Fields *fields, const char *name) {
@@ -177,7 +179,7 @@ headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *decl
     double sample_bytes = (double)MAX(1, cell_bytes) * (double)bunch * (double)MAX(1, declared->targets);
     *samples = declared->mesh_axes ? 1 : round_up(sizes[0], bunch) / bunch;
     for (int axis = 0; axis < declared->mesh_axes; axis++)
-        if (!sizes[axis] || sizes[axis] == 2 * declared->ghosts[axis]) *samples = 0;
+        if (hr_has_domain(declared) || !sizes[axis] || sizes[axis] == 2 * declared->ghosts[axis]) *samples = 0;
     for (int axis = 0; axis < declared->mesh_axes; axis++) {
         int64_t inner = sizes[axis] - 2 * declared->ghosts[axis], tile = declared->tile[axis];
         if (*samples && inner < tile)
@@ -186,7 +188,7 @@ headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *decl
                            "the tile has %ld. If the mesh's axes are not the first, declare them as `axes`.",
                            inner, tile);
         if (*samples) *samples *= round_up(inner, tile) / tile;
-        sample_bytes *= (double)(tile + 2 * declared->halo[axis]);
+        sample_bytes *= (double)((tile + 2 * declared->halo[axis]) / MAX(1, declared->coarsen));
     }
     if (sample_bytes <= MAX_SAMPLE_BYTES) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -196,7 +198,7 @@ headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *decl
 
 headrace_status hr_check_axes(const Fields *fields, const headrace_declaration *declared) {
     int64_t axes = declared->mesh_axes;
-    if (!axes || declared->axes || declared->tile[0] == 1) return HEADRACE_OK;
+    if (!axes || declared->axes || declared->tile[0] == 1 || hr_has_domain(declared)) return HEADRACE_OK;
     const headrace_field *first = &fields->list->given;
     const int64_t *last = first->shape + first->ndim - axes;
     for (int i = 0; i < fields->count; i++) {
@@ -245,18 +247,24 @@ int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declare
     return bytes;
 }
 
+/* The sizes and the origin, with which a head begins. Returns their end. */
+static void *write_placing(char *chunk, const Fields *fields, const headrace_declaration *declared,
+                           const int64_t *origin) {
+    size_t bytes = (size_t)hr_cut_axes(declared) * 8;
+    return mempcpy(mempcpy(chunk, fields->list->given.shape, bytes), origin, bytes);
+}
+
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      const int64_t *origin, PutEntry *entry, int64_t keep, double stop_at) {
     const Field *end = fields->list + fields->count;
-    int64_t axes = hr_cut_axes(declared), bytes = hr_whole_bytes(fields, declared);
+    int64_t bytes = hr_whole_bytes(fields, declared);
     int64_t values_at = head_bytes(fields, declared), at = values_at;
     char *chunk = hr_add_chunk(writer, 0, keep, bytes);
     if (!chunk) {
         entry->cut_reason = CUT_RING_FULL;
         return 0;
     }
-    int64_t *head = mempcpy(chunk, fields->list->given.shape, (size_t)axes * 8);
-    head = mempcpy(head, origin, (size_t)axes * 8);
+    int64_t *head = write_placing(chunk, fields, declared, origin);
     for (const Field *field = fields->list; field < end; field++) {
         *head++ = at;
         Route route = plan_in_memory_order(field, head);
@@ -274,6 +282,12 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
         to = mempcpy(to, scalar->given.data, (size_t)scalar->item_bytes);
     entry->kept = keep;
     return 1;
+}
+
+void hr_copy_placing(Writer *writer, const Fields *fields, const headrace_declaration *declared,
+                     const int64_t *origin) {
+    char *chunk = hr_add_chunk(writer, 0, 0, 16 * declared->mesh_axes);
+    if (chunk) write_placing(chunk, fields, declared, origin);
 }
 
 bool hr_is_matched_by_id(const headrace_declaration *declared) {

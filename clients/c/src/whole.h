@@ -13,7 +13,7 @@ headrace_status hr_check_declaration(const headrace_declaration *declared);
 headrace_status hr_check_origin(const headrace_declaration *declared, const int64_t *origin, int axes);
 
 /* Checks the arrays against the declaration, and says how many samples they will make. From here on, each
- * has the axes that are cut first. */
+ * has the axes that are cut first. With a `domain` it says none, and hr_place_box counts them. */
 headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *declared, int64_t *samples);
 
 /* As Whole.check_axes in producer/whole.py: fails if the first axes look like channels. */
@@ -26,5 +26,9 @@ int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declare
  * copy that was made. */
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      const int64_t *origin, PutEntry *entry, int64_t keep, double stop_at);
+
+/* For a box that is not copied: adds a chunk of no priorities with its sizes and origin, if there is room. */
+void hr_copy_placing(Writer *writer, const Fields *fields, const headrace_declaration *declared,
+                     const int64_t *origin);
 
 bool hr_is_matched_by_id(const headrace_declaration *declared);

@@ -78,8 +78,12 @@ class Census:
         short_since, self._short_since = self._short_since, {}
         below, is_held_up = mark.below, False
         for step, parts in sorted(by_step.items()):
-            is_complete = sum(boxes.cells for _, boxes in parts) >= math.prod(domain)
-            if not is_complete:
+            cells = sum(boxes.cells for _, boxes in parts)
+            is_final = sum(boxes.is_final for _, boxes in parts) == self.most_lenders
+            is_complete = cells >= math.prod(domain)
+            # No rank has a box, so the step has no such field. Until one has been counted, some may be unheard.
+            is_void = is_final and not cells and below > 0
+            if not (is_complete or is_void):
                 if step >= mark.reached:
                     break
                 self._short_since[step] = since = short_since.get(step, now)
@@ -87,7 +91,7 @@ class Census:
                 if now < since + patience_s and not is_hopeless:
                     is_held_up = True
                     continue
-            if is_complete or sum(boxes.is_final for _, boxes in parts) == self.most_lenders:
+            if is_complete or (is_final and not is_void):
                 self._judge(step, domain, parts, is_complete)
             below = below if is_held_up else step + 1
         mark.counted = below

@@ -1,0 +1,27 @@
+/* Which steps a rank copies of a kind that has a `domain`. producer/spanning.py specifies it, and has these names. */
+#pragma once
+#include "draws.h"
+
+typedef struct {
+    int64_t incarnation, step; /* of the kind's last put. The first is 0 until there has been one. */
+    int64_t rewinds;
+    int64_t puts; /* in that step */
+    double bytes; /* likewise */
+    bool fits;    /* whether a window of the step before would */
+    bool is_awaited;
+    /* The steps that began the windows which are still open. Of those whose targets coincide, only the latest. */
+    int64_t *begun, begun_count, begun_room;
+    bool has_missed_steps; /* before its first put, at which other ranks may have begun windows */
+    int64_t first_step;
+} Spanning;
+
+/* Before each put. It is all that can fail, and changes nothing else. */
+headrace_status hr_prepare_spanning(Spanning *kind);
+
+/* Fills in the entry's `wanted`, `odds` and `box`, and its `cut_reason` for a lost draw. Returns whether the step
+ * begins a window. `copied` is the share of its steps that the keep rate would have copied. */
+bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaration *declared, const Writer *writer,
+               double draw, double dither, PutEntry *entry, double *copied);
+
+/* From 0 to 1, and the same on every rank of the member. */
+double hr_common_draw(uint64_t seed, int64_t member, const char *kind, int64_t step);
