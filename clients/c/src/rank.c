@@ -419,6 +419,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     if (!has_slot) {
         entry->wanted = entry->samples;
         entry->cut_reason = CUT_RING_FULL;
+        rank->draws.was_cut |= is_common && entry->bytes && put->kind->spanning.is_awaited;
     } else if (is_stopped) {
         put->allowed = 0;
         entry->wanted = entry->samples;

@@ -195,6 +195,8 @@ class Rank:
         chunks: list[WrittenChunk] = []
         if has_slot := self._find_slot(put):
             self._copy(put, fields, chunks)
+        elif put.draws.is_common:
+            self._box_copier.note_no_slot(put.id, put.outline)
         if put.kept < put.allowed and self._draws.may_fit(put.draws, put.outline):
             self._draws.was_cut = True
         self.budget.untimed_s += UNTIMED_S
@@ -540,6 +542,7 @@ class Rank:
             writer.keep_rate * known.weight,
         )
         self._box_copier.decide(id, draws, Outline(samples, nbytes, *outline[2:]), min(1.0, keep_share))
+        self._box_copier.note_no_slot(id, outline)
         receipt = self._count(step, kind, first, samples, cut)
         writer.end()
         self.budget.untimed_s += UNTIMED_COUNTING_S

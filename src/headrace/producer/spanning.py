@@ -41,7 +41,8 @@ box's cells *without ghosts* (0 for no box), `keep_share` is `share`, `odds` is 
 of rewinds. A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
 a chunk of no priorities with the first `16 * axes` bytes of that, its sizes and origin, if there is room.
 Once the run has stopped nothing is copied, `wanted` is `samples`, and the reason is `run_ended`.
-A put that finds no slot is only counted, as any other. `part` is taken also with no `target_after`.
+A put that finds no slot is only counted, as any other. If its box was awaited, the step counts as cut.
+`part` is taken also with no `target_after`.
 """
 
 import struct
@@ -130,6 +131,10 @@ class BoxCopier:
             range(put.step, put.step + 1 + cut.later_steps * cut.target_after, cut.target_after or 1)
         )
         return wanted, wanted, cover, kind.rewinds
+
+    def note_no_slot(self, put: PutId, outline: Outline) -> None:
+        """After `decide`, for a put that is only counted."""
+        self._draws.was_cut |= outline.nbytes > 0 and put.step in self._kinds[put.kind].awaited
 
     def copy(
         self,
