@@ -53,8 +53,8 @@ class Writers(ExitStack):
     def _is_reversed(self, rank):
         return self.case.order == "F" or (self.case.order == "mixed" and rank % 2)
 
-    def put(self, rank, calls, is_local=False, encoding=None):
-        """With an `encoding`, it writes as openPMD-api does."""
+    def put(self, rank, calls, is_local=False, encoding=None, extra=None):
+        """With an `encoding`, it writes as openPMD-api does. `extra` has the fields' further nodes."""
         case, process, (step, _, values, _) = self.case, self.ranks[rank], calls[0]
         single = f"integer cycle {step} integer attempt {values['attempt']} real time {values['time']}"
         path = f"/data/{step}" if encoding == "group" else "/data"
@@ -65,7 +65,9 @@ class Writers(ExitStack):
         for name, (dtype, _) in case.fields.items():
             for call in calls if rank % 2 or values[name].size else ():
                 array, variable = call.values[name], f"{path}/meshes/{name}" if encoding else name
-                lists = ((), (), array.shape) if is_local else self._selection(array, call.origin)
+                shape, start = self._place(array, call.origin)
+                lists = [(), ()] if is_local else [shape + (extra[name] if extra else 0), start]
+                lists.append(array.shape)
                 way = -1 if self._is_reversed(rank) else 1
                 words = [
                     "put",
@@ -79,12 +81,12 @@ class Writers(ExitStack):
         process.stdin.flush()
         assert process.stdout.readline() == b"ended\n"
 
-    def _selection(self, array, origin):
-        """Its shape, start and count. The global array has ghosts at its ends, as each block does."""
+    def _place(self, array, origin):
+        """The global shape, and the start. That array has ghosts at its ends, as each block does."""
         declared, shape, start = self.case.declared, np.array(array.shape), np.zeros(array.ndim, int)
         axes = [*declared.get("axes", range(len(origin)))]
         shape[axes], start[axes] = np.add(declared["domain"], 2 * np.array(declared.get("ghosts", 0))), origin
-        return shape, start, array.shape
+        return shape, start
 
     def said(self):
         """Ends them all."""
@@ -128,6 +130,26 @@ def test_an_openpmd_rank_may_have_no_array_in_an_iteration(encoding, writers):
     case = CASES["ranks-with-no-box"]
     stage = writers.start(case, parameters_of(case, domain="global", tile=None, optional=True))
     stage.play(partial(writers.put, encoding=encoding))
+    assert writers.said() == ""
+    stage.check_that_all_arrived()
+
+
+def test_a_staggered_mesh_loses_the_nodes_that_its_blocks_share(writers):
+    """Each block of `u` has one more node along the first axis, and each of `v` along the second."""
+    case = Case(whole(10, 8), (3, 2), fields={"u": ("f4", ()), "v": ("f4", ())}, ranks=3)
+    stage, extra = (
+        writers.start(case, parameters_of(case, domain="global", tile=None)),
+        {"u": (1, 0), "v": (0, 1)},
+    )
+
+    def staggered(call):
+        fields, values = cases.state(case, 0, call.step), dict(call.values)
+        for name, nodes in extra.items():
+            cells = map(slice, call.origin, np.add(call.origin, values[name].shape) + nodes)
+            values[name] = np.pad(fields[name], (0, 1))[*cells]
+        return call._replace(values=values)
+
+    stage.play(lambda rank, calls: writers.put(rank, [*map(staggered, calls)], encoding="group", extra=extra))
     assert writers.said() == ""
     stage.check_that_all_arrived()
 

@@ -81,7 +81,7 @@ class Census:
             cells = sum(boxes.cells for _, boxes in parts)
             is_final = sum(boxes.is_final for _, boxes in parts) == self.most_lenders
             is_complete = cells >= math.prod(domain)
-            # No rank has a box, so the step has no such field. Until one has been counted, some may be unheard.
+            # No rank has a box, so the step lacks this kind. Until a step is counted, some may be unheard.
             is_void = is_final and not cells and below > 0
             if not (is_complete or is_void):
                 if step >= mark.reached:
