@@ -181,7 +181,7 @@ contains
         if (fits) then
             call report(self, status, stat, errmsg)
         else
-            call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin`, `axes` and `domain` as many, and " &
+            call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `domain`, `origin` and `axes` as many, and " &
                       //"`halo`, `ghosts` and `periodic` one value or as many.", stat, errmsg)
         end if
     contains

@@ -122,5 +122,5 @@ def test_what_is_wrong_is_refused(clients, tmp_path, monkeypatch):
     make_run(tmp_path)
     monkeypatch.setenv("HEADRACE_RUN", str(tmp_path))
     said = run(compiled(clients, tmp_path, REFUSALS)).splitlines()
-    words = "a `tile` too", "`domain` as many", "a size for each axis", "from 1", "has the cell (0, 8)"
+    words = "a `tile` too", "8 axes, `domain`", "a size for each axis", "from 1", "has the cell (0, 8)"
     assert [part in line for part, line in zip(words, said, strict=True)] == [True] * 5
