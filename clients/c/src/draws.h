@@ -38,9 +38,10 @@ typedef struct {
 typedef struct KindDraws {
     struct KindDraws *next; /* of those that the present step has had */
     int64_t put_in;         /* the number of the latest budget in which it was put, plus 1 */
+    bool is_common;         /* it has a domain: see spanning.h */
     uint64_t number;
     int64_t later_steps, span;
-    bool is_whole, is_one_piece, is_spared, is_common;
+    bool is_whole, is_one_piece, is_spared;
     Odds now, past[SHARE_STEPS];
     int64_t steps, easy_steps;
     StepNeeds load;
