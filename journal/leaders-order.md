@@ -38,18 +38,28 @@ On six busy cores, at 512 with 2,048 feeders, the same five rows gave 93, 64, 62
 | The books, which nobody waits for any more | 0.8 | 25 | 24 |
 
 A timeline of the first line at 512 showed the leader reading reports without a break: two from each row, at 0.25 ms each. The second had only the row's first result in it, and 32 packed statuses with that.
-So a status whose only news is of its sums now waits, and a `Holding` goes ahead. That change, and the feeders' wait below, came after 914300be and have not been timed.
+So a status whose only news is of its sums now waits, and a `Holding` goes ahead. **That gained nothing that shows:** the probe had 26 to 29 and 72 ms without it, and `tail` has 26 to 28 and 69 to 72 with it, over longer stretches that include the feeders' burst.
+The two were never timed in one run, so it may yet be worth deleting.
 
 ## The whole
 
-**The frozen `tail` has not been run on a quiet machine since.** The probe has its puppets, processes and definitions, but times 6 or 7 s and not 20, once.
+The frozen `tail`, three times at adf1bbcb on a quiet machine of 32 cores. The figures before are [the three earlier runs](measuring-the-tail.md) on the same kind of machine: old and new did not alternate.
 
-| The probe, at 914300be | Before, by `tail` | After | Target |
+| | Before | After | Target |
 |---|---|---|---|
-| The tail over that at 8 stagers: 512; 2,048 | 6.2 to 6.3; 18 to 23 | 2.2 and 2.4; **6.0** | 2.5; 3 |
-| A whole version, ms | 592 to 610; 753 to 847 | 531; 583 | |
-| The busiest thread, at 2,048 | 0.66 to 0.74 | **0.61** | 0.5 |
-| A takeover, s | 1.5 to 2.0; 1.9 to 2.4 | 0.85; 1.49 | 1.2; 1.5 |
+| The tail at 8, ms | 13.7, 13.4, 14.3 | 13.1, 12.7, 12.3 | |
+| At 512 | 86, 83, 90 | 27.8, 25.6, 26.0 | |
+| At 2,048 | 239, 312, 263 | 72, 72, 69 | |
+| The ratio at 512 | 6.27, 6.22, 6.30 | 2.12, 2.02, 2.12 | 2.5 |
+| At 2,048 | 17.5, 23.3, 18.4 | **5.50, 5.64, 5.65** | 3 |
+| The worst version's tail, ms: 512; 2,048 | 135 to 214; 594 to 830 | 38 to 50; 114 to 329 | |
+| A whole version, ms: 512; 2,048 | 592 to 610; 753 to 847 | 530 to 534; 582 to 594 | |
+| The busiest thread, at 2,048 | 0.67, 0.74, 0.66 | **0.70, 0.68, 0.70** | 0.5 |
+| A takeover at 8, s | 0.32, 0.38, 0.37 | 0.34, 0.36, 0.35 | |
+| At 512 | 1.73, 1.48, 1.99 | 0.76, 0.88, 0.86 | 1.2 |
+| At 2,048 | 1.94, 2.44, 2.44 | 1.44, 1.23, 1.15 | 1.5 |
+
+The thread is as busy as before, since the work was moved and not removed, and versions now come a third more often. At 2,048 the first version after a takeover had 98.3 to 98.4% of the gradients: the wait ends before the last row has answered.
 
 ## Choices
 
@@ -71,7 +81,7 @@ So a status whose only news is of its sums now waits, and a `Holding` goes ahead
 - **A leader that has hung up is not busy.** Standbys allowed 0.18 s at 512 and 0.57 s at 2,048 for a long callback, even when its sockets had closed. A machine that dies or is cut off closes none, and still gets that time.
 - **Feeders' reports and the metrics' history wait** for its first version, for at most 1.5 s.
 
-With the first four, the probe's takeovers took 0.31, 0.85 and 1.49 s, each with every gradient. At 2,048 the new leader was in charge after 0.27 s, had all answers at 1.14, and spent the rest on the sum, one segment and the swap.
+With the first four, the probe's takeovers took 0.31, 0.85 and 1.49 s, each with every gradient. At 2,048 the new leader was in charge after 0.27 s, had all answers at 1.14, and spent the rest on the sum, one segment and the swap. With the fifth, `tail` has 1.15 to 1.44 s.
 Puppets move no slices and link to their mates within a process, so they show nothing of the second and third. `tests/protocol/test_takeover.py` shows that no route changes and no link is dialled. **The 15 s on 64 machines has not been measured again.**
 
 ## Wrong guesses
