@@ -38,7 +38,7 @@ On six busy cores, at 512 with 2,048 feeders, the same five rows gave 93, 64, 62
 | The books, which nobody waits for any more | 0.8 | 25 | 24 |
 
 A timeline of the first line at 512 showed the leader reading reports without a break: two from each row, at 0.25 ms each. The second had only the row's first result in it, and 32 packed statuses with that.
-So a status whose only news is of its sums now waits, and a `Holding` goes ahead. **That gained nothing that shows:** the probe had 26 to 29 and 72 ms without it, and `tail` has 26 to 28 and 69 to 72 with it, over longer stretches that include the feeders' burst.
+So a status whose only news is of its sums now waits, and a `ResultHeld` goes ahead. **That gained nothing that shows:** the probe had 26 to 29 and 72 ms without it, and `tail` has 26 to 28 and 69 to 72 with it, over longer stretches that include the feeders' burst.
 The two were never timed in one run, so it may yet be worth deleting.
 
 ## The whole

@@ -95,6 +95,15 @@ def test_one_that_has_hung_up_is_not_taken_to_be_busy_until_it_is_heard_again(is
     assert asks == [False, not is_back]
 
 
+def test_it_allows_for_the_delays_that_another_keeper_keeps_meeting():
+    peers = Peers(3, 1, CommitPointer())
+    peers.step(HeartbeatHeard(Heartbeat(0, True, LAST_HEARD, 0), same_link=False), 0.0)
+    peers.step(HeartbeatHeard(Heartbeat(2, False, LAST_HEARD, 0, delay_s=0.15), same_link=False), 0.0)
+    election = Election(peers, resume=None, now=0.0)
+    asks = [ReadStore in map(type, election.step(TICK, SILENCE_S + late_s)) for late_s in (0.39, 0.41)]
+    assert asks == [False, True]
+
+
 def test_a_leader_that_is_heard_again_during_a_slow_read_stays_though_etcd_has_taken_no_swap():
     standby, keys = Standby(), {POINTER_KEY: msgpack.encode(LAST_HEARD)}
     for now in 3.0, 9.0:

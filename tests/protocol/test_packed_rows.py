@@ -9,7 +9,7 @@ from msgspec import msgpack
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import GroupReport
 from headrace.core.messages.assignment import RoundOrders
-from headrace.core.messages.rows import Holding, PackedRow, RowSummary
+from headrace.core.messages.rows import PackedRow, ResultHeld, RowSummary
 from headrace.protocol.round.rows import Rows
 from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
 from tests.protocol.rig import Leader, computing, sealed, status
@@ -96,7 +96,7 @@ def test_word_goes_ahead_of_a_rows_first_results_and_of_the_first_beside_a_repli
     for n in [*row, *row]:
         before, row[n] = row[n], sealed(n, attempt=5, update=9, replicas=int(n > 3))
         told += filter(None, [holding_in(before, row[n], row.values(), wanted)])
-    assert told == [Holding(n, 5, 9) for n in expected]
+    assert told == [ResultHeld(n, 5, 9) for n in expected]
 
 
 def test_such_word_counts_as_a_copy_only_from_a_member_and_for_the_present_attempt():
@@ -105,7 +105,7 @@ def test_such_word_counts_as_a_copy_only_from_a_member_and_for_the_present_attem
     attempt = leader.rounds.plan_for(0).attempt
     phases = []
     for stager, of in (1, attempt), (2, attempt - 1), (77, attempt), (3, attempt):
-        leader.rounds.step(Holding(stager, of, 9), 1.0)
+        leader.rounds.step(ResultHeld(stager, of, 9), 1.0)
         phases.append(leader.at(1.0)[0])
     assert phases == ["SUMMING", "SUMMING", "SUMMING", "DECIDING"]
 

@@ -11,7 +11,7 @@ goes by itself if the leader would otherwise wait for it:
     any          while a member needs help, since its mates are its nearest donors
 
 Every row has its result at about the same time, just as the leader decides. So a status with no other news
-than that waits, and a `Holding` of a few bytes goes ahead of it.
+than that waits, and a `ResultHeld` of a few bytes goes ahead of it.
 """
 
 from collections import defaultdict
@@ -20,7 +20,7 @@ from collections.abc import Iterable
 from msgspec import msgpack
 
 from headrace.core.messages import Assignment, GroupReport, Status
-from headrace.core.messages.rows import Holding, PackedRow, RowSummary
+from headrace.core.messages.rows import PackedRow, ResultHeld, RowSummary
 
 WITNESSES = 2
 
@@ -34,7 +34,7 @@ def is_only_of_sums(before: Status, status: Status) -> bool:
     ) == (before.gradients, before.node, before.catch_up)
 
 
-def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: int) -> Holding | None:
+def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: int) -> ResultHeld | None:
     """If it is one of the row's first `wanted` to hold a whole result, or the first beside a replica."""
     sums = status.sums
     if not sums.update or (sums.attempt, sums.update) == (before.sums.attempt, before.sums.update):
@@ -44,7 +44,7 @@ def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: in
     ]
     is_first_at_hand = status.node.replicas and not any(each.node.replicas for each in others)
     return (
-        Holding(status.stager, sums.attempt, sums.update)
+        ResultHeld(status.stager, sums.attempt, sums.update)
         if len(others) < wanted or is_first_at_hand
         else None
     )

@@ -72,6 +72,7 @@ class Heartbeat(Message):
     testimony: Testimony | None = None  # what it has heard from witnesses, if `pointer` lacks any of that
     room: DiskRoom = DiskRoom()
     copy: KeeperCopy = KeeperCopy()
+    delay_s: Seconds = 0.0  # the longest that the network has lately held heartbeats to it, if it often does
 
 
 class Knock(Message):

@@ -78,7 +78,7 @@ class PackedRow(Struct, array_like=True):
         )
 
 
-class Holding(Struct, array_like=True, gc=False):
+class ResultHeld(Struct, array_like=True, gc=False):
     """What a status that is still to come says: this stager has the whole result of that attempt."""
 
     stager: int
@@ -91,4 +91,4 @@ class GroupReport(Message):
     accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
     row: PackedRow | None = None
     event_batches: tuple[EventBatches, ...] = ()
-    holding: Holding | None = None
+    holding: ResultHeld | None = None

@@ -144,9 +144,12 @@ class RecurringDelay:
         self._hiccups_at: deque[float] = deque(maxlen=HICCUPS)
 
     def seconds(self, now: float) -> float:
-        is_habit = len(self._hiccups_at) == HICCUPS and now - self._hiccups_at[0] < DELAY_HALF_LIFE_S
         may_be_starting = now - max(self._hiccups_at, default=float("-inf")) < WARY_S
-        return self._longest_s if is_habit or may_be_starting else 0.0
+        return self._longest_s if may_be_starting else self.habitual_s(now)
+
+    def habitual_s(self, now: float) -> float:
+        is_habit = len(self._hiccups_at) == HICCUPS and now - self._hiccups_at[0] < DELAY_HALF_LIFE_S
+        return self._longest_s if is_habit else 0.0
 
     def note(self, delay_s: float, now: float) -> None:
         self._longest_s = max(self._longest_s, delay_s)
@@ -179,6 +182,7 @@ class Peers:
         self.hung_up: set[int] = set()  # the keepers that have, since their last heartbeat
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
+        self._habitual_s = 0.0  # as our heartbeats tell it
         self._stumbles = Stumbles()
         self._accused: int | None = None
         self._own, self._room = Advertise(), DiskRoom()
@@ -212,8 +216,12 @@ class Peers:
         return self.testimony.against(self.pointer)
 
     def recurring_delay_s(self, now: float) -> float:
-        """What the network has lately added to keepers' heartbeats, again and again."""
-        return self._delays.seconds(now)
+        """What the network has lately added to keepers' heartbeats, again and again.
+
+        The longest delays are rare, so one keeper may have met none yet. What the others have met counts too.
+        """
+        told_s = (self._heard[keeper][0].delay_s for keeper in self.fresh(now))
+        return max([self._delays.seconds(now), *told_s])
 
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
@@ -295,12 +303,14 @@ class Peers:
             self.testimony if self.objection else None,
             self._room,
             copy or KeeperCopy(),
+            self._habitual_s,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
                 self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
+                self._habitual_s = self._delays.habitual_s(now)
                 syncs_s = {keeper: self._heard[keeper][0].syncs_s for keeper in self.fresh(now)}
                 self._accused = self._stumbles.accused(syncs_s, now)
                 return [*self._note(), SendHeartbeats()]

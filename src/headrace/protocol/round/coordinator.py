@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
 from headrace.core.messages.assignment import VoteTerms
-from headrace.core.messages.rows import Holding, PackedRow, RowSummary
+from headrace.core.messages.rows import PackedRow, ResultHeld, RowSummary
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
@@ -119,7 +119,7 @@ class ReceiptsDue:
 
 CoordinatorEvent = (
     Reported | Review | SurveyDue | OrphanReported | RecordState | ProposeRestore | VersionDecided
-    | Reroute | Resurvey | ReceiptsDue | AbandonVote | PackedRow | Holding | Unpack | VersionLanded
+    | Reroute | Resurvey | ReceiptsDue | AbandonVote | PackedRow | ResultHeld | Unpack | VersionLanded
 )  # fmt: skip
 
 
@@ -292,7 +292,7 @@ class Coordinator:
                 return self._step_round(event, now)
             case PackedRow():
                 return self._hear_packed(event, now)
-            case Holding(stager):
+            case ResultHeld(stager):
                 return self._step_round(event, now) if stager in self._membership.members else []
             case Unpack(of):
                 return [StatusesHeard(statuses)] if (statuses := self._rows.take_packed(of)) else []

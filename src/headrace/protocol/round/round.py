@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
-from headrace.core.messages.rows import Holding, RowSummary
+from headrace.core.messages.rows import ResultHeld, RowSummary
 from headrace.core.stored.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.round.copies import Copies
@@ -43,7 +43,7 @@ class GradientVoided:
     gradient: int
 
 
-Event = Surveyed | Reported | RowSummary | Holding | PlanFailed | GradientVoided
+Event = Surveyed | Reported | RowSummary | ResultHeld | PlanFailed | GradientVoided
 
 
 class RoundPhase(Enum):
@@ -77,7 +77,7 @@ class Round:
                 return [Wake(now)] if self._hear(statuses) else []
             case RowSummary():  # from a relay, in place of statuses
                 return [Wake(now)] if event.offers and self.phase is not RoundPhase.SUMMING else []
-            case Holding(stager, attempt, update):
+            case ResultHeld(stager, attempt, update):
                 if self.planned is None or attempt != self.planned.attempt:
                     return []
                 self.planned.copies.hear(stager, update, 0)
