@@ -9,6 +9,9 @@ In those entries, K or N and a number stands for a fault that this project's own
 
 The [known issues](../README.md#known-issues) are the list. These are smaller, or were seen once and never traced:
 
+- **A salvage waits for a check that has been made** (the simulator's seed 5106, when [the leader's new order](leaders-order.md) was merged). Two nodes pause just after they compute version 4, and the only node that goes on to 7 dies.
+  Neither was told the digest of 4, so both say that they have checked only 3, and `Checkers.holding_up_commit` keeps 4 from being committed. Training stood still for the 10 s that the simulator allows.
+  By the code, the wait ends after `wait_for_node_s`, and nothing is lost. `status` wrongly says that a trainer is catching up. The leader could hold their `behind` digests against the record itself.
 - **An overloaded run's first steps are all kept, until the trainers' pace is known.** The longest gaps fall in that flood. At [full size](full-size.md),
   ranks dropped 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters.
 - **A start that is starved of cores was biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. That was before [808](bugs/bug-808-first-seconds-mix.md) was worked on.
