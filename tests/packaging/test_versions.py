@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "14bff06fb14baa19",
+    9: "78b6279899e0fd42",
 }
 
 RECORDS = {
