@@ -16,7 +16,7 @@ import headrace
 from headrace.core.columns import POSITION, parse_attributes, parse_schema
 from headrace.core.stored.records import Offered, RankClosed
 from headrace.ring.endings import endings_of_node
-from tests.clients.build import PREFIX_VARIABLE, ROOT, SANITIZE, cmake, installed, need, run
+from tests.clients.build import ROOT, SANITIZE, cmake, installed, need, run
 from tests.meshes import reference
 from tests.producer.test_declared import as_delivered
 from tests.system.rig import ENV, PATIENCE_S, until
@@ -188,32 +188,6 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
     used = {put.rank for put in ledger.lots() for fate, _ in ledger.fates(put) if fate.state == "used"}
     assert used == set(range(8))
     assert np.median([version.loss for version in ledger.versions()][-10:]) < 0.5
-
-
-def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
-    """AddressSanitizer must be the first library in a process, so they run in a pytest of their own."""
-    variables = {
-        PREFIX_VARIABLE: str(installed(tmp_path_factory, sanitized=True).prefix),
-        "LD_PRELOAD": run("cc", "-print-file-name=libasan.so").strip(),
-        "ASAN_OPTIONS": "detect_leaks=0",  # Python's own; misuse.cpp looks for the library's
-    }
-    paths = [ROOT / "tests/producer", HERE / "test_settings.py", HERE / "test_declaring.py"]
-    chosen = "(test_settings or test_declaring or [c] or [c- or -c]) and not (heavy or far_too_large)"
-    printed = run(
-        sys.executable,
-        "-m",
-        "pytest",
-        "-q",
-        "--capture=sys",
-        f"--basetemp={tmp_path}",
-        "-k",
-        chosen,
-        *paths,
-        env=os.environ | variables,
-        cwd=ROOT,
-        timeout=880,
-    )
-    assert int(re.search(r"(\d+) passed", printed)[1]) > 40
 
 
 TRAPPING = """

@@ -8,12 +8,11 @@
 
 static _Thread_local long ns = 1000000000;
 
-#if !TICK_NS /* a clock that stands still must move in a sleep, or no wait would end */
+/* The clock must move in a sleep, or a close that waits for a feeder would take minutes, or never end. */
 int nanosleep(const struct timespec *wanted, struct timespec *left) {
     ns += wanted->tv_sec * 1000000000 + wanted->tv_nsec;
     return (int)syscall(SYS_nanosleep, wanted, left);
 }
-#endif
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     ns += clock == CLOCK_MONOTONIC ? TICK_NS : 0;
