@@ -176,10 +176,12 @@ def test_a_mesh_that_cannot_be_copied_is_dropped_whole(reason, room, tick_s):
     assert receipt.dropped == bench.dropped(receipt) == {reason: 128 * 128}
 
 
-@pytest.mark.parametrize("first_is_whole", [True, False])
-def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
-    bench = Bench(160 * MB, tick_s=0.014)
-    mesh = np.zeros((1024, 65536), "u1")  # 16 chunks, and 18 ticks
+@pytest.mark.parametrize(
+    ("first_is_whole", "chunks", "least"), [(True, 8, 8), (False, 8, 5), (True, 16, 8), (False, 16, 8)]
+)
+def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole, chunks, least):
+    bench = Bench(10 * chunks * MB, tick_s=0.224 / chunks)
+    mesh = np.zeros((64 * chunks, 65536), "u1")  # it takes two ticks more than it has chunks
     for kind in "ab" if first_is_whole else "b":
         bench.declare(kind, bunch=16)
     whole_steps = dict.fromkeys("ab", 0)
@@ -191,7 +193,7 @@ def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
         bench.source.read()
         bench.backlog.drop("too_old")
         bench.drain()
-    assert min(whole_steps.values()) >= 8
+    assert min(whole_steps.values()) >= least
 
 
 @pytest.mark.parametrize(

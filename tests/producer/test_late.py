@@ -239,6 +239,54 @@ def test_a_rank_whose_pace_recovers_still_draws_its_boxes_and_says_so(monkeypatc
     assert len(kept) < 100 or (min(kept) < 200 and max(kept) > 400)
 
 
+@pytest.mark.parametrize("reading_s", [0.12, 0.17])
+def test_rows_that_take_long_to_read_keep_what_there_is_still_time_for(monkeypatch, reading_s):
+    """As from a GPU: however few are kept, all are read."""
+
+    class Slow:
+        def __array__(self, dtype=None, copy=None):
+            now[0] += reading_s
+            return np.zeros((256, 64 << 10), "u1")
+
+    def copy(fields, indices, *_):
+        now[0] += len(indices) / 256 * 0.2
+        return True
+
+    geometry, now, kept = ring.Geometry(), [0.0], []
+    buffer = bytearray(geometry.data_at + 64 * MB)
+    rank, drain = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: now[0]), Random(0)), Drain(buffer)
+    monkeypatch.setattr("headrace.producer.gather.Fields.copy", copy)
+    for step in range(30):
+        kept.append([rank.put(step, kind, {"x": Slow()}).kept / 256 for kind in "ab"])
+        assert rank.budget.spent_s < 0.5 or not step  # the first does not expect a second reading
+        drain()
+    assert np.min(kept[2:]) > 0.2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_species_with_time_for_one_at_a_time_tell_their_true_chances(monkeypatch, seed):
+    geometry, now, stands_for = ring.Geometry(), [0.0], Counter()
+    buffer = bytearray(geometry.data_at + 4 * MB)
+    rank, drain = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: now[0]), Random(seed)), Drain(buffer)
+    fields = {"id": np.arange(4), "x": np.ones((4, 32 << 10), "u1")}
+
+    def copy(source, target):
+        now[0] += 0.24 * source.nbytes / fields["x"].nbytes + 0.01
+        target[...] = source
+
+    monkeypatch.setattr("headrace.producer.whole.plain_copy", copy)
+    for kind in "ab":
+        rank.declare(kind, declare(bunch=4, target_after=1, match="id"))
+    for step in range(305):
+        for kind in "ab":
+            rank.put(step, kind, fields)
+        for block in drain.blocks():
+            stands_for[block.span.put.kind] += (step > 4) / block.put.chance
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for == pytest.approx({"a": 300, "b": 300}, rel=0.1)
+
+
 def test_a_kind_that_is_spared_loses_only_to_its_like():
     (rank, drain), kept = rank_with_slots(64), Counter()
     for step in range(20):

@@ -93,13 +93,8 @@ def play(out, drain, steps, puts, numbered=()):
         ("ring_mb = 0.06", TILES, False),
     ],
 )
-def test_kinds_keep_like_parts_with_their_targets_and_true_chances(
-    make_rank, client, settings, how, is_shuffled
-):
-    if (client, how) == ("python", BY_ID):  # or its step would need over half the time for copying: N99
-        settings = "deadline_ms = 80"
-    (out, drain), random = make_rank(settings), Random(0)
-    steps = range(4, 304 if how == BY_ID else 124)  # all its boxes have one draw, for four steps
+def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, settings, how, is_shuffled):
+    (out, drain), random, steps = make_rank(settings), Random(0), range(4, 124)
     out.declare("plain", **TILES)
     out.declare("other", **how)
 
@@ -114,7 +109,7 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(
         kept.append(len(chances) / boxes / len(steps))
         assert dropped[kind, "target_dropped"] <= 0.02 * len(chances)
         assert sum(1 / chances) == pytest.approx(boxes * len(steps), rel=0.25)
-    assert 0.05 < min(kept) <= max(kept) < min(0.6, 1.5 * min(kept))
+    assert 0.08 < min(kept) <= max(kept) < min(0.6, 1.5 * min(kept))
 
 
 @pytest.mark.parametrize("how", [TILES, PAIRS])
@@ -130,6 +125,34 @@ def test_a_crowded_step_keeps_each_part_of_each_kind_alike_with_its_targets_and_
     assert list(stands_for.values()) == pytest.approx([len(steps) * boxes / 2] * 4, rel=0.2)
     assert sum(stands_for.values()) == pytest.approx(len(steps) * len(puts), rel=0.1)
     assert {reason for _, reason in dropped} <= {"ring_full"}
+
+
+def test_a_crowded_mesh_costs_no_particles_their_targets_and_tells_its_odds(timeless_rank):
+    out, drain = timeless_rank
+    out.declare("mesh", **TILES)
+    for kind in "ions", "electrons":
+        out.declare(kind, **BY_ID)
+    puts = [("ions", 0, LIGHT), *(("mesh", box, LIGHT) for box in range(4500)), ("electrons", 0, LIGHT)]
+    sent, dropped = play(out, drain, 10, lambda _: puts)
+    assert {put.kind for put, _ in sent if put.step > 1} == {"mesh", "ions", "electrons"}
+    assert {reason for _, reason in dropped} <= {"ring_full"}
+    stands_for = sum(1 / odds for put, odds in sent if (put.kind, put.step) == ("mesh", 4))
+    assert stands_for == pytest.approx(4500, 0.1)
+
+
+@pytest.mark.parametrize(
+    ("how", "kinds", "ring_mb"), [(TILES, "ab", 0.0175), (TILES, "abc", 0.0175), (BY_ID, "ab", 0.044)]
+)
+def test_large_arrays_that_do_not_fit_together_tell_their_true_chances(make_rank, how, kinds, ring_mb):
+    (out, drain), steps = make_rank(f"ring_mb = {ring_mb}"), range(10, 210)
+    for kind in kinds:
+        out.declare(kind, **how)
+    puts = [(kind, 0, LIGHT | {"x": np.ones((4, 2500), "u1")}) for kind in kinds]
+    sent, dropped = play(out, drain, steps.stop + 1, lambda _: puts)
+    for kind in kinds:
+        stands_for = sum(1 / chance for put, chance in sent if put.kind == kind and put.step in steps)
+        assert stands_for == pytest.approx(len(steps), rel=0.12)
+    assert {reason for _, reason in dropped} == {"ring_full"}
 
 
 def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(timeless_rank):

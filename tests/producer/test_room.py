@@ -59,6 +59,29 @@ def test_kinds_that_never_come_together_hold_no_room_from_each_other(make_world)
         world.until(lambda receipt=receipt: receipt.staged)
 
 
+def test_a_light_kind_loses_nothing_from_eight_steps_after_the_last_dump(make_world):
+    out, drain = drained(make_world("[simulation]\nring_mb = 0.1171875"))
+    for step in range(20):
+        kinds = ("a", "dump") if step in (0, 5, 6) else ("a",)
+        receipts = [out.put(step, kind, x=np.ones((100, KB), "u1")) for kind in kinds]
+        assert step < 15 or not receipts[0].dropped
+        drain()
+
+
+@pytest.mark.parametrize("rows", [10, 100])
+def test_rounding_by_chance_never_takes_the_room_of_a_whole_kind_that_won(make_world, rows):
+    (out, drain), stands_for = drained(make_world("[simulation]\nring_mb = 0.1171875")), Counter()
+    out.declare("b", bunch=rows)
+    for step in range(300):
+        for kind in "ab":
+            out.put(step, kind, x=np.ones((rows, 100 * KB // rows), "u1"))
+        for block in drain.blocks():
+            stands_for[block.span.put.kind] += len(block.span) / block.span.put.count / block.put.chance
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for == pytest.approx({"a": 300, "b": 300}, rel=0.15)
+
+
 def test_nothing_is_held_back_if_the_ring_empties_between_the_kinds(make_world):
     assert kept_parts(make_world, {"a": 100, "b": 100}, drains_between=True) == [1, 1]
 
@@ -132,7 +155,7 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
             sent[block.span.put.kind] += len(block.span) / block.span.put.count
             block.put.answered(block, 5, taken=True)
         drain()
-    assert 80 < min(sent.values()) <= max(sent.values()) < 2 * min(sent.values())
+    assert 80 < min(sent.values()) <= max(sent.values()) < 0.67 / 0.45 * min(sent.values())
 
 
 def test_all_is_kept_again_as_soon_as_a_feeder_is_back(make_world):

@@ -8,24 +8,43 @@
 #define RING_FILL 0.9
 #define MOST_ASIDE (63.0 / 64)
 #define LEAST_SUPPLY 0.125
+#define PAIRED_TURN 2.62
 #define GOLDEN UINT64_C(0x9E3779B97F4A7C15)
 #define SILVER UINT64_C(0x6A09E667F3BCC909)
-enum { SPANS = 4, EVEN_STRETCHES = 8, LEAST_PIECES = 16 };
+enum { SPANS = 4, ONE_PIECE_SPANS = 2, EVEN_STRETCHES = 8, FEW_PIECES = 8, LEAST_PIECES = 16 };
+
+static uint64_t spans_of(const KindDraws *kind) { return kind->is_one_piece ? ONE_PIECE_SPANS : SPANS; }
+
+static int64_t turns_of(const KindDraws *kind) { return kind->is_one_piece ? 1 : kind->asked.puts; }
 
 static void add_need(Need *need, const KindDraws *kind, double total, double largest, int64_t later_steps) {
     *(kind->is_spared ? &need->spared : &need->others) += total;
-    need->largest = MAX(need->largest, (kind->is_one_piece ? total : largest) * (double)(1 + later_steps));
+    double *most = kind->is_whole ? &need->largest : &need->of_rows;
+    *most = MAX(*most, (kind->is_one_piece ? total : largest) * (double)(1 + later_steps));
     need->waiting += total * (double)later_steps;
+    if (kind->span) need->last_targets += total / (double)spans_of(kind);
+    if (!kind->takes_turns) return;
+    need->turns += turns_of(kind);
+    need->in_turns += total * (kind->span ? PAIRED_TURN : 1);
 }
+
+/* What as many pieces take as fit the supply. */
+static double whole_ones(double supply, double piece) { return (double)(int64_t)MIN(supply / piece, 0x1p62) * piece; }
 
 static double share_of(const Need *need, const KindDraws *kind, double supply, double held, double fill) {
     double total = need->spared + need->others;
     if (!total) return 1;
     double steps = 1 + MAX(held, need->waiting) / total, own = steps * (kind->is_spared ? need->spared : need->others);
     if (!kind->is_spared) supply = MAX(supply - steps * need->spared, LEAST_SUPPLY * supply);
-    double aside = MIN(need->largest, MOST_ASIDE * supply);
+    double largest = MAX(need->largest, need->of_rows), aside = MIN(largest, MOST_ASIDE * supply);
     if (own <= supply) return 1;
-    return MAX(fill * (supply - aside) / (own - aside), MIN(1, need->largest / own) / SHARE_STEPS);
+    double for_rest = fill * (supply - aside);
+    if (need->of_rows > 0 && need->of_rows < need->largest && !need->waiting)
+        for_rest = MIN(for_rest, whole_ones(supply - aside, need->of_rows));
+    double share = for_rest / (own - aside) / (1 + need->last_targets / total);
+    if (kind->takes_turns && need->in_turns && supply < FEW_PIECES * need->largest)
+        share = MIN(share, whole_ones(supply, need->largest) / (steps * need->in_turns));
+    return MAX(share, MIN(1, largest / own) / SHARE_STEPS);
 }
 
 static void end_holdings_step(Holding *store, Need *need, int64_t held_before, int64_t held) {
@@ -39,6 +58,15 @@ static void end_holdings_step(Holding *store, Need *need, int64_t held_before, i
     store->taken = 0;
 }
 
+static void learn_pace(KindDraws *kind) {
+    const Asked *asked = &kind->asked;
+    double work_s = asked->copying_s / asked->work_done;
+    bool is_in_parts = !kind->is_whole && asked->work > (double)asked->puts * PIECE_BYTES;
+    if (is_in_parts && work_s >= kind->work_s && asked->copying_s <= kind->measured_s) return;
+    kind->work_s = work_s;
+    kind->measured_s = asked->copying_s;
+}
+
 void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
     double copying_s = 0, work_done = 0;
     for (KindDraws *kind = draws->present; kind; kind = kind->next) {
@@ -50,11 +78,15 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
                  .was_cut = draws->was_cut};
     for (KindDraws *kind = draws->present; kind; kind = kind->next) {
         const Asked *asked = &kind->asked;
-        if (asked->work_done) kind->work_s = asked->copying_s / asked->work_done;
+        if (asked->work_done) learn_pace(kind);
         double work_s = kind->work_s || !work_done ? kind->work_s : copying_s / work_done;
+        double part = MAX(asked->work * work_s / load.spare_s, asked->bytes / (double)MAX(1, writer->extents.capacity));
+        bool may_take_turns = kind->is_whole && (kind->span > 0) == kind->is_one_piece;
+        kind->takes_turns = may_take_turns && FEW_PIECES * part > (double)turns_of(kind);
         add_need(&load.time, kind, asked->work * work_s, MAX(asked->largest, PIECE_BYTES) * work_s, 0);
-        add_need(&load.room, kind, asked->bytes, asked->largest, kind->later_steps);
-        add_need(&load.slots, kind, asked->slots, 2, kind->later_steps);
+        int64_t later_steps = kind->later_steps + (kind->span && kind->is_one_piece);
+        add_need(&load.room, kind, asked->bytes, asked->largest, later_steps);
+        add_need(&load.slots, kind, asked->slots, 2, later_steps);
     }
     int64_t in_use = writer->extents.in_use, slots = RING_SLOTS - hr_slots_for_puts(writer);
     hr_reclaim(writer);
@@ -62,8 +94,12 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
     draws->published = writer->serial;
     end_holdings_step(&draws->room, &load.room, in_use, writer->extents.in_use);
     end_holdings_step(&draws->slots, &load.slots, slots, RING_SLOTS - hr_slots_for_puts(writer));
-    for (; draws->present; draws->present = draws->present->next) draws->present->load = load;
+    for (; draws->present; draws->present = draws->present->next) {
+        draws->present->load = load;
+        draws->present->takes_turns &= load.room.turns > 1;
+    }
     draws->was_cut = draws->is_crowded = false;
+    draws->turn = 0;
 }
 
 /* The share of the kind's load that would fit now, and what lacks for the rest. */
@@ -101,7 +137,8 @@ void hr_begin_kind(Draws *draws, KindDraws *kind, const headrace_declaration *de
     for (int at = 0; at < SHARE_STEPS; at++)
         if (kind->past[at].share < kind->now.share) kind->now = kind->past[at];
     if (kind->now.share == 1) kind->easy_steps++;
-    else if (kind->span) kind->now.share *= (double)SPANS / (SPANS + 1);
+    kind->turn = draws->turn;
+    if (kind->takes_turns) draws->turn += (double)turns_of(kind) * kind->now.share;
     kind->asked = (Asked){0};
     kind->put_in = budget->number + 1;
     kind->next = draws->present;
@@ -109,12 +146,16 @@ void hr_begin_kind(Draws *draws, KindDraws *kind, const headrace_declaration *de
 }
 
 double hr_draw_put(const Draws *draws, const KindDraws *kind, int64_t step, int64_t box, int64_t place) {
-    uint64_t point = draws->seed + (uint64_t)kind->steps * GOLDEN + (uint64_t)place * SILVER;
+    double turn = kind->turn + (kind->is_one_piece ? 0 : (double)kind->asked.puts * kind->now.share);
+    uint64_t shift = (kind->span ? kind->number : (uint64_t)place) * SILVER;
+    if (kind->takes_turns) shift = -((uint64_t)(turn * 0x1p32) << 32);
+    uint64_t point = draws->seed + (uint64_t)kind->steps * GOLDEN + shift;
     if (kind->span) {
-        uint64_t name = kind->is_one_piece ? 0 : (uint64_t)box, steps = SPANS * (uint64_t)kind->span;
+        uint64_t name = kind->is_one_piece ? 0 : (uint64_t)box, steps = spans_of(kind) * (uint64_t)kind->span;
         uint64_t stretch = ((uint64_t)step + XXH3_64bits_withSeed(&name, sizeof name, draws->seed) % steps) / steps;
-        uint64_t start = XXH3_64bits_withSeed(&name, sizeof name, draws->seed + 1 + stretch / EVEN_STRETCHES);
-        point = start + stretch * GOLDEN + kind->number * SILVER;
+        uint64_t run = kind->is_one_piece ? 0 : stretch / EVEN_STRETCHES;
+        uint64_t start = XXH3_64bits_withSeed(&name, sizeof name, draws->seed + 1 + run);
+        point = start + stretch * GOLDEN + shift;
     }
     return (double)(point >> 11) / 0x1p53;
 }

@@ -8,7 +8,8 @@ enum { SHARE_STEPS = 8, PIECE_BYTES = 64 << 10, RING_SLOTS = SLOTS - SPARE_SLOTS
 
 /* What a step would have taken of time, of room or of slots, had all of it been copied. */
 typedef struct {
-    double spared, others, largest, waiting;
+    double spared, others, largest, of_rows, waiting, last_targets, in_turns;
+    int64_t turns;
 } Need;
 
 typedef struct {
@@ -40,11 +41,11 @@ typedef struct KindDraws {
     int64_t put_in;         /* the number of the latest budget in which it was put, plus 1 */
     uint64_t number;
     int64_t later_steps, span;
-    bool is_whole, is_one_piece, is_spared;
+    bool is_whole, is_one_piece, takes_turns, is_spared;
     Odds now, past[SHARE_STEPS];
     int64_t steps, easy_steps;
     StepNeeds load;
-    double work_s;
+    double work_s, measured_s, turn;
     Asked asked;
 } KindDraws;
 
@@ -53,6 +54,7 @@ typedef struct {
     KindDraws *present;
     Holding room, slots;
     int64_t published; /* as this step began */
+    double turn;
     bool was_cut, is_crowded;
 } Draws;
 

@@ -29,7 +29,10 @@ LEAST_SUPPLY = 1 / 8  # is drawn for, whatever else needs it
 PIECE_BYTES = 64 << 10  # to copy less saves next to no time
 LEAST_PIECES = 16  # of rows, that any ring holds
 SPANS = 4  # a paired box keeps its draw for so many spans of a window. One more goes to its last targets.
-EVEN_STRETCHES = 8  # so many of a paired box's draws in a row are spread evenly
+ONE_PIECE_SPANS = 2  # for a kind with ids. It has only one draw at a time, and so needs them more often.
+EVEN_STRETCHES = 8  # so many of a paired box's draws in a row are spread evenly. With ids, all are.
+FEW_PIECES = 8  # a piece is large if fewer of it would use up the time or the room
+PAIRED_TURN = 2.62  # times its odds: a draw moves by 1 / 2.62, and must not land in another kind's turn
 # In 2**64ths. Draws that lie these apart come out even far sooner than independent ones, and are as fair.
 GOLDEN, SILVER, ONE = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 1 << 64
 
@@ -39,16 +42,27 @@ class Need(Struct, gc=False):
 
     spared: float = 0.0  # by the kinds that are the last to lose
     others: float = 0.0
-    largest: float = 0.0  # by one piece, with its targets
+    largest: float = 0.0  # by one piece of a whole array, with its targets
+    of_rows: float = 0.0  # by one piece of rows. Their winners are rounded up by as much.
     waiting: float = 0.0  # what would then wait for targets
+    last_targets: float = 0.0  # what is copied only as a target, for each whole step's worth that wins
+    turns: int = 0  # the pieces that take turns
+    in_turns: float = 0.0  # by those
 
     def add(self, kind: "KindDraws", total: float, largest: float, later_steps: int) -> None:
         if kind.is_spared:
             self.spared += total
         else:
             self.others += total
-        self.largest = max(self.largest, (total if kind.is_one_piece else largest) * (1 + later_steps))
+        if kind.cut:
+            self.largest = max(self.largest, (total if kind.is_one_piece else largest) * (1 + later_steps))
+        else:
+            self.of_rows = max(self.of_rows, largest)
         self.waiting += total * later_steps
+        self.last_targets += total / kind.spans if kind.span else 0.0
+        if kind.takes_turns:
+            self.turns += kind.turns
+            self.in_turns += total * (PAIRED_TURN if kind.span else 1)
 
     def share(self, kind: "KindDraws", supply: float, held: float, fill: float) -> float:
         """`held` is what earlier steps would still have. The largest piece must fit whenever it wins."""
@@ -58,11 +72,19 @@ class Need(Struct, gc=False):
         need = steps * (self.spared if kind.is_spared else self.others)
         if not kind.is_spared:
             supply = max(supply - steps * self.spared, LEAST_SUPPLY * supply)
-        aside = min(self.largest, MOST_ASIDE * supply)
+        largest = max(self.largest, self.of_rows)
+        aside = min(largest, MOST_ASIDE * supply)
         if need <= supply:
             return 1.0
+        for_rest = fill * (supply - aside)
+        if 0 < self.of_rows < self.largest and not self.waiting:  # targets look after their own room
+            for_rest = min(for_rest, (supply - aside) // self.of_rows * self.of_rows)
+        share = for_rest / (need - aside) / (1 + self.last_targets / total)
+        if kind.takes_turns and self.in_turns and supply < FEW_PIECES * self.largest:
+            # No more of them may win together than fit.
+            share = min(share, supply // self.largest * self.largest / (steps * self.in_turns))
         # Something is tried now and then, since only a copy can show that copies have become quicker.
-        return max(fill * (supply - aside) / (need - aside), min(1, self.largest / need) / STEPS)
+        return max(share, min(1, largest / need) / STEPS)
 
 
 class StepNeeds(Struct, gc=False):
@@ -105,10 +127,13 @@ class KindDraws(Struct, gc=False):
     is_one_piece: bool  # all its puts of a step have one draw, as rows that are matched by id need
     is_spared: bool = False  # it is the last to lose: only kinds like it count against its share
     is_common: bool = False  # it has a domain, and all ranks make one draw for it: see spanning.py
+    takes_turns: bool = False  # its pieces are large, so that two may not fit together
+    turn: float = 0.0  # the summed odds of the pieces that took turns before its first put of the step
     share: float = 1.0
     reason: Reason = Reason.DEADLINE  # for what loses its draw
     load: StepNeeds | None = None  # of the last step that it was put in
     work_s: float = 0.0  # what a byte of `work` has lately taken
+    measured_s: float = 0.0  # what all the copies took that showed this
     steps: int = 0
     easy_steps: int = STEPS  # with a share of 1, since a shortage was last forgotten early
     fitted: NDArray[np.float64] = field(default_factory=lambda: np.ones((2, STEPS)))  # in time; in the ring
@@ -121,11 +146,27 @@ class KindDraws(Struct, gc=False):
     work_done: float = 0.0
     copying_s: float = 0.0  # what the puts took that did it
 
+    @property
+    def spans(self) -> int:
+        return ONE_PIECE_SPANS if self.is_one_piece else SPANS
+
+    @property
+    def turns(self) -> int:
+        """The draws of its step."""
+        return 1 if self.is_one_piece else self.puts
+
     def begin_step(self) -> None:
         self.steps += 1
         self.easy_steps += self.share == 1
         self.puts = self.samples = 0
         self.nbytes = self.largest = self.slots = self.work = self.work_done = self.copying_s = 0.0
+
+    def learn_pace(self) -> None:
+        """Fewer rows take longer for each, as a put has costs of its own. That must not lower their share."""
+        work_s = self.copying_s / self.work_done
+        is_in_parts = not self.cut and self.work > self.puts * PIECE_BYTES
+        if not is_in_parts or work_s < self.work_s or self.copying_s > self.measured_s:
+            self.work_s, self.measured_s = work_s, self.copying_s
 
     def set_share(self, in_time: float, in_ring: float) -> None:
         """From what would fit. A shortage that has passed is forgotten at once, unless it recurs."""
@@ -134,17 +175,19 @@ class KindDraws(Struct, gc=False):
         self.fitted[:, self.steps % STEPS] = in_time, in_ring
         in_time, in_ring = map(min, self.fitted.tolist())
         self.share, self.reason = min((in_time, Reason.DEADLINE), (in_ring, Reason.RING_FULL))
-        if self.span and self.share < 1:
-            self.share *= SPANS / (SPANS + 1)
 
     def draw(self, step: int, box: int, place: int) -> float:
-        """From 0 to 1, for the put that follows `place` others in its step. See also `is_common`."""
+        """From 0 to 1, for a put that follows `place` others in its step. See also `is_common`."""
+        shift = (self.number if self.span else place) * SILVER
+        if self.takes_turns:  # each piece begins to win where the last one ceases to
+            shift = -int((self.turn + (0 if self.is_one_piece else self.puts * self.share)) * ONE)
         if not self.span:
-            return (self.seed + self.steps * GOLDEN + place * SILVER) % ONE / ONE
-        name, steps = (0 if self.is_one_piece else box).to_bytes(8, "little"), SPANS * self.span
+            return (self.seed + self.steps * GOLDEN + shift) % ONE / ONE
+        name, steps = (0 if self.is_one_piece else box).to_bytes(8, "little"), self.spans * self.span
         stretch = (step + xxh3_64_intdigest(name, self.seed) % steps) // steps  # not all end at once
-        start = xxh3_64_intdigest(name, self.seed + 1 + stretch // EVEN_STRETCHES)
-        return (start + stretch * GOLDEN + self.number * SILVER) % ONE / ONE
+        run = 0 if self.is_one_piece else stretch // EVEN_STRETCHES
+        start = xxh3_64_intdigest(name, self.seed + 1 + run)
+        return (start + stretch * GOLDEN + shift) % ONE / ONE
 
 
 class Draws:
@@ -155,6 +198,7 @@ class Draws:
         self.room = Holding()
         self.slots = Holding()  # the rank counts what chunks take, and entries are counted here
         self._published = writer.published  # as this step began
+        self._turn = 0.0  # the summed odds of the pieces that take turns, of this step's kinds so far
         self.was_cut = False  # whether a put of this step won its draw, and then lacked time or room
         self.is_crowded = False  # whether slots are short. A put that loses is then only counted.
 
@@ -166,20 +210,27 @@ class Draws:
         load = StepNeeds(Need(), Need(), Need(), budget.puts, spare_s, self.was_cut)
         for kind in kinds:
             if kind.work_done:
-                kind.work_s = kind.copying_s / kind.work_done
+                kind.learn_pace()
             work_s = kind.work_s or (copying_s / work_done if work_done else 0.0)
-            later_steps = kind.cut.later_steps if kind.cut else 0
+            # A row may move to any box, so the feeder also waits for the step after its last target.
+            later_steps = kind.cut.later_steps + bool(kind.span and kind.is_one_piece) if kind.cut else 0
+            part = max(kind.work * work_s / spare_s, kind.nbytes / max(1, writer.extents.capacity))
+            # Not paired boxes, whose draws must last whichever others come before them.
+            may_take_turns = kind.cut is not None and bool(kind.span) == kind.is_one_piece
+            kind.takes_turns = may_take_turns and FEW_PIECES * part > kind.turns
             load.time.add(kind, kind.work * work_s, max(kind.largest, PIECE_BYTES) * work_s, 0)
             load.room.add(kind, kind.nbytes, kind.largest, later_steps)
             load.slots.add(kind, kind.slots, 2, later_steps)
             kind.load = load
+        for kind in kinds:
+            kind.takes_turns &= load.room.turns > 1
         in_use, slots = writer.extents.in_use, writer.put_slots - writer.slots_for_puts
         writer.reclaim()
         self.slots.taken += writer.published - self._published
         self._published = writer.published
         self.room.end_step(load.room, in_use, writer.extents.in_use)
         self.slots.end_step(load.slots, slots, writer.put_slots - writer.slots_for_puts)
-        self.present, self.was_cut, self.is_crowded = {}, False, False
+        self.present, self.was_cut, self.is_crowded, self._turn = {}, False, False, 0.0
 
     def begin_kind(self, name: str, cut: Cut | None) -> KindDraws:
         """For its first put of a step."""
@@ -188,11 +239,13 @@ class Draws:
             kind = self._kinds[name] = KindDraws(cut, len(self._kinds), self._seed, span, has_ids)
             if cut and cut.domain:
                 kind.span, kind.is_one_piece, kind.is_spared, kind.is_common = 0, True, True, True
+        turns = kind.turns if kind.takes_turns else 0
         kind.begin_step()
         if load := kind.load:
             self._budget.expected_puts = max(self._budget.expected_puts, load.puts)
             if load.was_cut or kind.share < 1:
                 kind.set_share(*self._fitting(kind, load))
+        kind.turn, self._turn = self._turn, self._turn + turns * kind.share
         self.present[name] = kind
         return kind
 
