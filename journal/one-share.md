@@ -61,10 +61,63 @@ Spreading 21 stretches evenly, instead of 8, made 16 paired boxes less even in o
 
 ## What is left
 
-Particles that are matched by id, and need over half of the time for copying, gave a sum of 0.74 over 600 steps, where the planners were within 0.25 of 1 over 120. Their last boxes are sometimes cut, probably as the piece that is set aside has no margin.
 An array that needs nearly all of the deadline gets a low share, and is cut if other kinds come before it.
 A put that wins and is then cut is in nobody's odds: in the first step of a shortage, while the feeder is away, and where the ring holds only a few copies of a paired array. The ledger reports it as bias.
 With an array of 0.6 of the ring and a feeder two steps late, the share still depends a little on the last draws: the sum was 1.13 for that array, and 0.91 for four small boxes.
+
+## A second reading
+
+Somebody who wrote none of it ran the planners' tests on the share, and tried loads of their own.
+
+**The sum of 0.74 was noise, and no put was cut.** A kind with ids has one draw for four steps, and its draws were even only in runs of eight. At a share of 0.1, 120 steps hold three winners.
+Over 600 steps, twelve seeds gave 0.74 to 1.19. Such a kind now never hashes again, and draws for two spans. Its targets are charged to the step, so all kinds have one share. The test has its first workload again.
+
+| The draws alone, share 0.1, 200 seeds | Deviation of the sum over 120 steps | Its range | Over 600 |
+|---|---|---|---|
+| Four spans, hashed every eight | 0.29 | 0.33 to 1.63 | 0.13 |
+| Four spans, never hashed again | 0.21 | 0.65 to 1.31 | 0.04 |
+| Two spans, hashed every eight | 0.20 | 0.49 to 1.63 | 0.10 |
+| **Two spans, never hashed again** | 0.11 | 0.82 to 1.14 | 0.02 |
+| One span, which doubles the copying | 0.06 | 0.90 to 1.14 | 0.01 |
+
+**Four real faults were found**, in Python and in C alike. The figures are Python's, on a clock that the test moves, with one seed.
+
+| Load | Planners | First share | Now | The change |
+|---|---|---|---|---|
+| Three arrays, each 0.6 of the deadline: the last one's sum | 1.05 | **0.65** | 0.98 | Large pieces take turns: each begins to win where the last ceases to, and no more win than fit |
+| Two such arrays | 0.96 | 0.78 | 1.00 | The same |
+| Two kinds with ids, each 0.6: sums, and the part kept | 0.76, 0.53; 0.42 | 0.87, 0.92; 0.38 | 1.01, 0.99; **0.19** | The same. Their turns are 2.62 times as wide, for the targets. |
+| Two kinds with ids, in a ring of 4.5 copies: sums | | **0.33**, and half lose their targets | 0.99, 1.00 | The feeder holds such a kind a step longer, which is now counted |
+| Rows, and then an array, each 5/6 of a ring of 120 KB: the array's part kept | Over 0.15 | **0** | 0.14 | The rows' winners are rounded up, so only whole pieces of them count as fitting |
+| Two kinds of rows, which take 170 ms each to read: the part kept | 0.25 | **0.006** | 0.25 | A put's fixed cost was charged to its bytes, so a lower share asked for a lower one. A step whose copies took less time no longer raises the cost of rows. |
+
+Wrong guesses: shorter stretches alone took two kinds with ids from 0.92 to 0.77, since more of their steps meet the other's targets. Always setting a piece of rows aside halved what a pair kept in a small ring.
+A lone large array that took turns gave 0.82 among small boxes, so it takes two to take turns. Calling a piece large by its part of the step, and not of the supply, left a sum of 0.84.
+Not mended: two paired meshes of 0.6 of the deadline each gave 0.89 and 0.76 (the planners: 0.84 and 0.66), and two kinds with ids in a ring of 2.8 copies gave 0.6 and 0.2.
+Beside particles that need 0.9 of the deadline, 0.03 is kept, where the planners kept 0.25. The other kinds could sit out the steps that such a piece wins.
+
+**The changed assertions.** A *habit* held only how much the planners kept, or how. A *promise* is tested as strictly as before.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `test_one_draw`, true chances | 300 steps and 80 ms | Promise. Restored, and the draws mended. |
+| The same | Least kept, from 0.1 to 0.05 | Habit. It is 0.10, and the bound is now 0.08. |
+| `test_one_draw`, a crowded mesh and particles; `test_crowds`, the probe | Deleted | That a light kind is never thinned was a habit. Its targets and the mesh's odds are promises, and are tested again. |
+| `test_room`, rounding | Deleted | Promise, and it was broken. Restored as true chances. |
+| `test_room`, kinds that cannot be cut short | A ring 64 times as large; no sum over 0.99 | The sum was a habit. The larger ring hid the starved array, which the test of rounding now has. |
+| `test_room`, a pair and a plain kind | Their ratio, from 1.49 to 2 | Promise. Restored. The amounts were a habit. |
+| `test_room`, a rare kind, and one that came early | 0.92 to 0.54; deleted | Habit. That all is kept again eight steps after the last dump is now tested. |
+| `test_room`, 0.4 to 0.36 and 150 to 120; `test_faults`, 160 to 143; `test_chains`, 0.75 to 0.35; `test_windows`, 92 to over 46 (it is 52 and 62) | Amounts | Habits. Their evenness, targets and reasons are asserted as before, or more strictly. |
+| `test_cutting`, turns | Other ticks; rows count in part | Promise: the old load took the share to 0.001. It is restored beside the new. The array wins 6 steps of 30 there, so that one bound is 5, and not 8. |
+| `test_boxes`, three tests of slots | Deleted | **A promise that was given up**: evenness within the very step in which the slots run out. Two kinds kept 50 and 17. Only a draw before any cut could keep it, and that drops from loads that fit. The manual says so. |
+| `test_late`, every box alike; `test_ring`, turns in C; `test_pairs`, boxes take turns | 18 to 60, 10 to 15 and 400 to 1,200 steps | The bounds are promises, and are unchanged. A strict rota was a habit: over the old lengths boxes now get 4 to 7 turns, and 0.79 against a bound of 0.8. |
+| `test_late`, a pace that recovers | Two tests of the budget became one of the rank | As strict. The test of a target's count held only the planner's insides. |
+| `test_pairs`, a small ring | No pair may lose its target | Stricter. |
+| `test_matching` | 80 to 240 seeds | Stricter for the promise. It takes more to meet both cases. |
+| `test_crowds`, puts that are only counted; `test_planted`; the reversal of I19 | Other sizes and names | The same assertions and the same faults. |
+
+**The sanitizers' test had not become slower.** Without the sanitizers, the C cases of `tests/producer` took 202 s of processor time with the planners, and 203 s with the share. It is now six tests.
+A rank on the ticking clock that was freed without a feeder slept for minutes, in whichever test the garbage collector ran. A sleep now moves that clock.
 
 ## A first step of 800 MB (2023)
 

@@ -175,6 +175,6 @@ def test_a_death_in_the_targets_step_is_no_target_only_if_that_step_was_copied()
         first, target = receipts[-3], receipts[-1]
         return "sent" if bench.delivered(first) else min(bench.dropped(first)), bool(target.kept)
 
-    found = {(last_pair(seed, False)[0], *last_pair(seed, True)) for seed in range(80)}
+    found = {(last_pair(seed, False)[0], *last_pair(seed, True)) for seed in range(240)}
     assert {("sent", "no_target", False), ("target_dropped", "target_dropped", False)} <= found
     assert all(died == ("no_target" if lived == "sent" else lived) for lived, died, _ in found)

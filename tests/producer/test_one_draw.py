@@ -49,6 +49,7 @@ def timeless_library(tmp_path_factory):
 def timeless_rank(tmp_path, client, request, monkeypatch):
     """No put of it takes any time, so only the ring's records thin a step, however slow the machine is."""
     monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
+    monkeypatch.setattr("headrace.producer.producer.Random", lambda: Random(0))
     world = World(tmp_path, library=request.getfixturevalue("timeless_library") if client == "c" else None)
     yield drained(world)
     world.close()
