@@ -80,7 +80,7 @@ Over 600 steps, twelve seeds gave 0.74 to 1.19. Such a kind now never hashes aga
 | **Two spans, never hashed again** | 0.11 | 0.82 to 1.14 | 0.02 |
 | One span, which doubles the copying | 0.06 | 0.90 to 1.14 | 0.01 |
 
-**Four real faults were found**, in Python and in C alike. The figures are Python's, on a clock that the test moves, with one seed.
+**Five real faults were found**, in Python and in C alike. The figures are Python's, on a clock that the test moves, with one seed.
 
 | Load | Planners | First share | Now | The change |
 |---|---|---|---|---|
@@ -90,6 +90,7 @@ Over 600 steps, twelve seeds gave 0.74 to 1.19. Such a kind now never hashes aga
 | Two kinds with ids, in a ring of 4.5 copies: sums | | **0.33**, and half lose their targets | 0.99, 1.00 | The feeder holds such a kind a step longer, which is now counted |
 | Rows, and then an array, each 5/6 of a ring of 120 KB: the array's part kept | Over 0.15 | **0** | 0.14 | The rows' winners are rounded up, so only whole pieces of them count as fitting |
 | Two kinds of rows, which take 170 ms each to read: the part kept | 0.25 | **0.006** | 0.25 | A put's fixed cost was charged to its bytes, so a lower share asked for a lower one. A step whose copies took less time no longer raises the cost of rows. |
+| Particles that come first in a crowded step: pairs that lose their targets | | **1 in 4**, and 1 in 2 with two spans | None | A counted put joined the tally of the step before, which was a target's. Such a kind's first put now has a record. |
 
 Wrong guesses: shorter stretches alone took two kinds with ids from 0.92 to 0.77, since more of their steps meet the other's targets. Always setting a piece of rows aside halved what a pair kept in a small ring.
 A lone large array that took turns gave 0.82 among small boxes, so it takes two to take turns. Calling a piece large by its part of the step, and not of the supply, left a sum of 0.84.

@@ -196,11 +196,14 @@ static void enter(Rank *rank, Put *put) {
     put->stop_at = spare_s > 0 ? MIN(put->stop_at, put->began + spare_s) : 0;
 }
 
+/* As ends_tally in producer/rank.py. */
+static bool ends_tally(const Put *put) { return !put->earlier_puts && hr_is_matched_by_id(&put->kind->declared); }
+
 /* If there is none, it is only counted. The step's targets have theirs first. */
 static bool find_slot(Rank *rank, const Put *put, bool is_copied) {
     Writer *writer = &rank->writer;
     bool is_crowded = rank->draws.is_crowded;
-    if (is_crowded && !is_copied) return hr_catch_up(writer, false);
+    if (is_crowded && !is_copied && !ends_tally(put)) return hr_catch_up(writer, false);
     int64_t needed = put->is_target ? 2 : 2 + (2 + is_crowded) * rank->chains.due.puts;
     if (hr_slots_for_puts(writer) < needed + 2) reclaim(rank);
     return hr_catch_up(writer, hr_slots_for_puts(writer) >= needed);
@@ -322,7 +325,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     enter(rank, put);
     double copied_bytes = 0;
     Permutation permutation = {.stride = 1};
-    if (put->won || put->is_target || !rank->draws.is_crowded)
+    if (put->won || put->is_target || !rank->draws.is_crowded || ends_tally(put))
         permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
     entry->wanted = MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
     put->allowed = (entry->wanted * put->won + put->pieces - 1) / put->pieces;

@@ -341,7 +341,9 @@ class Rank:
         needed = 2 if put.is_target else 2 + (2 + is_crowded) * self._chains.due.puts
         if writer.slots_for_puts < needed + 2:
             self._reclaim()
-        is_worth_one = put.allowed > 0 or put.is_target or not is_crowded
+        # Or a tally that began in a target's step would name this kind, and that would end its pairs.
+        ends_tally = put.draws.puts == 1 and put.draws.is_one_piece and put.draws.span > 0
+        is_worth_one = put.allowed > 0 or put.is_target or not is_crowded or ends_tally
         return writer.catch_up(self.incarnation, is_worth_one and writer.slots_for_puts >= needed)
 
     def _copy(self, put: Put, fields: Fields | Whole, chunks: list[WrittenChunk]) -> None:
