@@ -97,6 +97,9 @@ A lone large array that took turns gave 0.82 among small boxes, so it takes two 
 Not mended: two paired meshes of 0.6 of the deadline each gave 0.89 and 0.76 (the planners: 0.84 and 0.66), and two kinds with ids in a ring of 2.8 copies gave 0.6 and 0.2.
 Beside particles that need 0.9 of the deadline, 0.03 is kept, where the planners kept 0.25. The other kinds could sit out the steps that such a piece wins.
 
+With a feeder in a process of its own, rows, tiles, pairs and two kinds with ids lost nothing, in Python or C, also through a pause that the ring held. A longer pause cost only the steps that found the ring full.
+One slow step, in Python, cost itself and the pairs that waited for it. The rows that arrived equalled NumPy's.
+
 **The changed assertions.** A *habit* held only how much the planners kept, or how. A *promise* is tested as strictly as before.
 
 | Test | What had changed | Verdict |
