@@ -192,6 +192,9 @@ static void reclaim(Rank *rank) {
     if (rank->budget.puts > FIRST_PUTS && releases != writer->releases) rank->looks_left -= looks;
 }
 
+/* As ends_tally in producer/rank.py. */
+static bool ends_tally(const Put *put) { return !put->earlier_puts && hr_is_matched_by_id(&put->kind->declared); }
+
 static Size size_of(const Put *put) {
     return (Size){put->entry.samples, put->fields.bytes, put->room_bytes, put->entry.keep_share};
 }
@@ -211,7 +214,7 @@ static Size draw_alone(Rank *rank, Put *put) {
         bool is_awaited_whole = rank->budget.number && put->kind->awaited_whole_in == rank->budget.number;
         put->is_target = put->chain.steps_left > 0 || is_awaited_whole;
     }
-    if (won || put->is_target || !rank->draws.is_crowded)
+    if (won || put->is_target || !rank->draws.is_crowded || ends_tally(put))
         put->permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
     double wanted = entry->keep_share * (double)entry->samples + put->permutation.dither;
     entry->wanted = MIN(entry->samples, (int64_t)wanted);
@@ -268,7 +271,7 @@ static void enter(Rank *rank, Put *put) {
 static bool find_slot(Rank *rank, const Put *put, bool is_copied) {
     Writer *writer = &rank->writer;
     bool is_crowded = rank->draws.is_crowded;
-    if (is_crowded && !is_copied) return hr_catch_up(writer, false);
+    if (is_crowded && !is_copied && !ends_tally(put)) return hr_catch_up(writer, false);
     int64_t needed = put->is_target ? 2 : 2 + (2 + is_crowded) * rank->chains.due.puts;
     if (hr_slots_for_puts(writer) < needed + 2) reclaim(rank);
     return hr_catch_up(writer, hr_slots_for_puts(writer) >= needed);
