@@ -60,3 +60,15 @@ These are the shares of the time at 29413084, as means of the three runs.
 | `unfinished` | 0.000 | 0.010 | 0.000 | 0.009 | 0.000 | 0.006 |
 
 The round's end is the largest loss in all three, and is longer than DDP's in each. With a free round's end, no faults and equal batches, waiting for all 8 would give 0.87 at a spread of 0.1, and 0.67 at 0.3.
+
+## After the shorter round's end and the packing
+
+29413084 and a0ef2af6 ran in turn, three times each, alone on a quiet machine of 32 cores. With no peer beside them, the old shares are higher than above.
+
+| Case | Share at 29413084 | At a0ef2af6 | Median's gain (target 1.5) | The round's end, before; after |
+|---|---|---|---|---|
+| `heavy` | 0.447, 0.456, 0.477 | 0.511, 0.516, 0.527 | 1.13 | 0.33; 0.33 |
+| `hooked` | 0.435, 0.428, 0.426 | 0.502, 0.493, 0.513 | 1.17 | 0.30; 0.19 |
+| `churning` | 0.570, 0.558, 0.558 | 0.592, 0.589, 0.591 | 1.06 | 0.22; 0.18 |
+
+All three miss. In `heavy` the round's end is still a third of the time, and two thirds of that is [the stagers' sum](round-end.md), which begins only at `step`. So the exchange is next, and not the trainer.
