@@ -1,5 +1,7 @@
 """Each of the faster ways gives what the plain one does."""
 
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -46,6 +48,12 @@ def test_a_way_that_does_not_exist_is_refused(switch):
     switch("kernel")
     with pytest.raises(HeadraceError, match="some of kernels,"):
         fast.is_on("means")
+
+
+def test_where_triton_cannot_run_a_trainer_is_warned_and_has_no_kernels(monkeypatch, caplog):
+    monkeypatch.setitem(sys.modules, "headrace.trainer.cuda.kernels", None)
+    monkeypatch.setattr(fast, "_built_for", fast._built_for.__wrapped__)
+    assert fast.kernels_for(torch.device("cuda", 0)) is None and "Triton cannot run" in caplog.text
 
 
 def normed():
