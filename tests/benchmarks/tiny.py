@@ -69,6 +69,28 @@ def cutting(_):
 
 
 @tiny
+def failures(directory):
+    """One case. The run closes before a commit is due, so what is refused is the last."""
+    peak = module("failures.peak")
+    small = {"seconds": 6, "keepers": 1, "simulation": {"ranks": 1, "feeders": 1}}
+    small["training"] = {"trainers": 1, "stagers": 1, "compute_ms": 10}
+    module("failures.peak", WORKLOAD=peak.changed(peak.WORKLOAD, small))
+    assert main("failures", f"--only overflow --under {directory}")["infinite_commits"] == 0
+
+
+@tiny
+def span(_):
+    module("span.copying", PUTS={"small": (16, 16, 16)}, JOINS={"small": ((40, 40), (2, 2), (16, 16))})
+    module("span.lenders", DOMAIN=(8, 8, 8), SPLITS=(2, 2, 2))
+    sizes = {"GATHERED": (8, 8), "SLABS": (2, 1), "OVERLOADED": (8, 8), "SPLITS": (2, 1)}
+    module("span.runs", **sizes, FEEDER_PROCESSES=1, STEP_S=0.1, PAUSE_S=0.2, PAUSE_EVERY_S=1.0)
+    result = main("span", "--steps 1 --seconds 1")
+    assert all(
+        result[key] > 0 for key in ("put_ratio", "join_ratio", "gather_ratio", "whole_share", "max_sockets")
+    )
+
+
+@tiny
 def fanout(_):
     runs = module("fanout.runs", SETTLE_S=0, PACES={"first": "fast", "second": "slow"}, FAULTS=("paused",))
     with patch.object(runs.Site, "watch", lambda *_: (0, time.monotonic())):  # a short window may be empty
@@ -147,6 +169,14 @@ def recover(directory):
     job = module("learning.jobs").Job(seed=0, steps=40, nodes=1, stop=40)
     result = module("recover").compare(job, directory, "scratch")
     assert result["promises_held"] and result["loss_ratio"] > 0
+
+
+@tiny
+def phases(directory):
+    """A part of `learning`."""
+    benchmark = module("learning.phases")
+    result = benchmark.compare_phases(benchmark.Phases(steps=1), directory / "run")
+    assert result["phases_promises_held"] and result["worst_phase_ratio"] > 0
 
 
 @tiny

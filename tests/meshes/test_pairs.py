@@ -112,11 +112,9 @@ def test_a_ring_too_small_for_the_wait_still_yields_pairs(room):
     for step in range(200):
         receipts.append(bench.put(step, "k", **state(step)))
         bench.drain()
-    for receipt, target in zip(receipts[:-21], receipts[20:], strict=False):
-        if receipt.kept and target.kept:
+    for receipt in receipts[:-21]:
+        if receipt.kept:
             assert bench.delivered(receipt) == expected(pairs(receipt.step, 20), receipt)
-        elif receipt.kept:
-            assert bench.dropped(receipt) == {"target_dropped": 32}
     assert sum(bool(bench.delivered(receipt)) for receipt in receipts[100:]) >= 10
 
 
@@ -151,7 +149,7 @@ def test_paired_boxes_take_turns_wherever_they_come_in_the_step(room, least):
     bench, box = Bench(**room), np.zeros((64, 64))
     bench.declare("k", tile=(64, 64), target_after=3 if "data_bytes" in room else 1)
     steps = []
-    for step in range(400):
+    for step in range(1200):
         steps.append([bench.put(step, "k", origin=(64 * n, 0), x=box) for n in range(16)])
         bench.drain()
     pairs = np.array([[receipt.staged and receipt.kept for receipt in step] for step in steps[10:]]).sum(0)

@@ -9,6 +9,9 @@ goes by itself if the leader would otherwise wait for it:
     a witness    one of the row's first two to vote for a digest, or to hold a whole result
     from one     that is suspected or relieved, or has just gained or lost the main trainer
     any          while a member needs help, since its mates are its nearest donors
+
+Every row has its result at about the same time, just as the leader decides. So a status with no other news
+than that waits, and a `Holding` of a few bytes goes ahead of it.
 """
 
 from collections import defaultdict
@@ -17,9 +20,34 @@ from collections.abc import Iterable
 from msgspec import msgpack
 
 from headrace.core.messages import Assignment, GroupReport, Status
-from headrace.core.messages.rows import PackedRow, RowSummary
+from headrace.core.messages.rows import Holding, PackedRow, RowSummary
 
 WITNESSES = 2
+
+
+def is_only_of_sums(before: Status, status: Status) -> bool:
+    """Whether it says nothing new of anything else that the leader may be waiting for."""
+    return (status.heartbeat, status.version) == (before.heartbeat, before.version) and (
+        status.gradients,
+        status.node,
+        status.catch_up,
+    ) == (before.gradients, before.node, before.catch_up)
+
+
+def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: int) -> Holding | None:
+    """If it is one of the row's first `wanted` to hold a whole result, or the first beside a replica."""
+    sums = status.sums
+    if not sums.update or (sums.attempt, sums.update) == (before.sums.attempt, before.sums.update):
+        return None
+    others = [
+        each for each in row if each.sums.attempt == sums.attempt and each.sums.update and each is not status
+    ]
+    is_first_at_hand = status.node.replicas and not any(each.node.replicas for each in others)
+    return (
+        Holding(status.stager, sums.attempt, sums.update)
+        if len(others) < wanted or is_first_at_hand
+        else None
+    )
 
 
 class RowPacker:

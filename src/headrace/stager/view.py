@@ -16,6 +16,7 @@ from headrace.core.messages.testimony import Testimony, Witnesses
 from headrace.core.monitoring.trace import Recorder
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import (
+    LARGE_BYTES,
     USUAL_NODE_BYTES,
     Models,
     batch_copies,
@@ -23,6 +24,7 @@ from headrace.core.settings.memory_budget import (
     divide_trainer_node,
     fits_followers,
     headroom,
+    most_sample_bytes,
     shared_bytes,
 )
 from headrace.core.stored.event_buffer import EventBuffer
@@ -37,7 +39,7 @@ THREADS_FROM_SLICES = 16  # of that size. The loop moves a smaller model in a fe
 
 def needs_threads(routes: Routes) -> bool:
     """Whether the model and its slices are large enough to be moved and summed on threads, and striped."""
-    return routes.model.nbytes >= THREADS_FROM_BYTES * max(routes.slices, THREADS_FROM_SLICES)
+    return min(routes.largest_bytes, routes.model.nbytes / THREADS_FROM_SLICES) >= THREADS_FROM_BYTES
 
 
 class View:
@@ -149,6 +151,7 @@ class View:
         self.budget = divide_trainer_node(self.config, self._node_bytes, models)
         self.headroom = headroom(self.config, self._node_bytes, models)
         self.shared_bytes = shared_bytes(self.config, self._node_bytes, models)
+        self.most_sample_bytes = most_sample_bytes(self.config, self._node_bytes, models)
         self._batch_room_bytes = batch_room_bytes(self.config, self._node_bytes, models)
 
     def most_batch_bytes(self, outstanding: int) -> float:
@@ -159,6 +162,14 @@ class View:
         needed = nbytes * batch_copies(outstanding) * self.trainers
         if needed > self._models.batch_bytes:
             self.make_room_for(Models(batch_bytes=needed))
+
+    def make_room_for_block(self, nbytes: int) -> bool:
+        """False if it is a sample that is too large for this node."""
+        if nbytes > self.most_sample_bytes:
+            return False
+        if self.config.staging.memory_mb and nbytes > max(LARGE_BYTES, self._models.sample_bytes):
+            self.make_room_for(Models(sample_bytes=nbytes))
+        return True
 
     def make_room_for_held_out(self, nbytes: int) -> None:
         if nbytes > max(self._models.held_out_bytes, self.budget.held_out_bytes):
@@ -221,6 +232,10 @@ class Arrivals:
         if received != self._received.get(link, received):
             self.note(peer)
         self._received[link] = received
+
+    def pass_over(self, link: Link) -> None:
+        """What has come on it since the last look is no sign of progress."""
+        self._received[link] = link.received
 
     def note(self, peer: int) -> None:
         if peer not in self._arrived_at:

@@ -56,7 +56,7 @@ class IdleGrains:
     grain is free. So a grain that is due holds nothing, however long ago its last piece was taken.
 
     `stager/stager.py` says how fast the countdowns run. A rank's ring keeps nothing for long, so it
-    needs no grains and only lowers its top: see `producer/room.py`.
+    needs no grains and only lowers its top: see `producer/footprint.py`.
     """
 
     def __init__(self) -> None:
@@ -185,6 +185,13 @@ class Arena:
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
         loan.offset, loan.nbytes = offset, nbytes
+        return array
+
+    def move_in(self, private: Bytes) -> Bytes:
+        array = self.take(len(private))
+        for at in range(0, len(private), SHED_BYTES):
+            array[at : at + SHED_BYTES] = part = private[at : at + SHED_BYTES]
+            _advise_on(part, mmap.MADV_DONTNEED)
         return array
 
     def limit(self, nbytes: float) -> None:

@@ -144,6 +144,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         yield Finding("unaccounted", "Samples are unaccounted for", evidence, "run `headrace audit`")
     if run.is_decided:
         yield from _bad_endings(run)
+    if run.overflowed:
+        yield diverging.overflow_finding(run.overflowed)
     if current.lately.blocked[0] > BLOCK_LIMIT_MS:
         blocked_ms, step, rank = current.lately.blocked
         yield Finding(
@@ -173,6 +175,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if exits.gave_up:
         yield Finding("launch_failed", "The launch failed", exits.gave_up, "see the logs")
     never = not run.is_trained
+    if never and run.overflowed:
+        yield diverging.overflow_finding(run.overflowed)
     if never and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     in_vain = run.since_opened.offered and not run.since_opened.updated
@@ -344,10 +348,25 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         yield Finding("forgotten", "steps forgotten", ", and ".join(forgotten), advice)
     if errors := status.get("carry_over_errors"):
         yield Finding("carry_over", "saved samples incomplete", " ".join(errors).rstrip("."), "")
+    if errors := status.get("box_errors"):
+        evidence, _, advice = errors[-1].rstrip(".").partition(": ")
+        yield Finding("boxes", "boxes do not fit", evidence, advice)
+    elif run.dropped(Reason.PIECE_MISSING) > NOTICEABLE:
+        evidence = f"{plural(run.count('dropped/piece_missing'), 'sample')} with cells that never came"
+        advice = "have every rank put the kind at each of its steps, and let feeders reach each other"
+        yield Finding("boxes", "boxes missing", evidence, advice)
+    if run.dropped(Reason.PIECE_DROPPED) > NOTICEABLE:
+        evidence = f"{plural(run.count('dropped/piece_dropped'), 'sample')} that span a box which was dropped"
+        advice = "give the ranks more memory or time, or put the kind less often"
+        yield Finding("boxes", "boxes dropped", evidence, advice)
     if fatal := run.count(f"dropped/{Reason.FATAL}"):
         evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
         advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"
         yield Finding("fatal", "samples killed trainers", evidence, advice)
+    if large := run.count(f"dropped/{Reason.TOO_LARGE}"):
+        evidence = f"{plural(large, 'sample')} dropped, as a trainer node has no room for one of that size"
+        advice = "raise staging.memory_mb, or put smaller samples; the feeders' logs have the sizes"
+        yield Finding("too_large", "samples too large", evidence, advice)
     if refused := _refused(run):
         yield refused
     if skipped := status.get("skipped_steps"):

@@ -30,7 +30,9 @@ from headrace.core.messages.rounds import (
     Bye,
     Expelled,
     StagerJoin,
+    Hail,
     NewLayout,
+    RelayResting,
     EventBatches,
     Slice,
     WantSlices,
@@ -107,6 +109,7 @@ from headrace.core.messages.following import (
     WantDonor,
     WantHeldOut,
 )
+from headrace.core.messages.pieces import LentPieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
@@ -150,6 +153,7 @@ __all__ = [
     "GoBack",
     "Gradient",
     "GroupReport",
+    "Hail",
     "Heartbeat",
     "HeldOutSamples",
     "Hello",
@@ -161,6 +165,7 @@ __all__ = [
     "Leave",
     "LeaveAnswer",
     "LentFile",
+    "LentPieces",
     "Load",
     "LoggedUpdate",
     "MainLease",
@@ -179,6 +184,7 @@ __all__ = [
     "Reached",
     "Recall",
     "Redirect",
+    "RelayResting",
     "Repeat",
     "ReportScores",
     "Save",
@@ -207,7 +213,9 @@ __all__ = [
     "WantEvalBatch",
     "WantFile",
     "WantHeldOut",
+    "WantMorePieces",
     "WantPast",
+    "WantPieces",
     "WantSlices",
     "WantSnapshot",
     "WantStripes",

@@ -29,6 +29,10 @@ class NewLayout(Message):
     layout: Layout
 
 
+class RelayResting(Message):
+    """A relay has lost its leader, so send it nothing until its next assignment comes on this link."""
+
+
 class EventBatches(Message):
     writer: int
     durable: int
@@ -63,6 +67,13 @@ class WantSlices(Message):
     held: list[int]  # the first elements of the slices that the asker has
     part: Natural
     parts: Weight
+
+
+class Hail(Message):
+    """Asks whether this link works, or answers that it does: see protocol/round/reach.py."""
+
+    attempt: int
+    is_answer: bool = False
 
 
 class Bye(Message):

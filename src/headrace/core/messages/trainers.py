@@ -9,6 +9,7 @@ from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
 from headrace.core.monitoring.measures import CostlyLine, Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.samples import Span
 from headrace.core.stored.records import Decision, FileRef, FirstWeights
 from headrace.core.transfer.chunks import Share
@@ -42,6 +43,7 @@ class Attach(Message):
     hears_means: bool = False  # it wants to hear of the mean as that arrives
     sees_keepers: bool = True  # their directories, so it can read the last checkpoint when they have gone
     testimony: Testimony = Testimony()
+    workplaces: Workplaces = ()
 
 
 class WantBatch(Message):
@@ -73,6 +75,7 @@ class BatchRef(Message):
     schemas: dict[str, bytes]  # of every kind seen so far
     mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
     is_repeat: bool = False  # see Batch
+    within_s: Seconds = 0.0  # a loop that computes in parts stops after this long; 0 for no limit
 
 
 class Recall(Message):
@@ -227,6 +230,7 @@ class Reached(Message):
     answers: bool
     has_copy: bool = False  # of the version before, from which it computed this one
     is_repeated: bool = False  # it has computed this state twice
+    has_overflowed: bool = False  # that is how it has gone wrong
 
 
 class Save(Message):

@@ -22,6 +22,7 @@ from pyroaring import BitMap
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.monitoring.divergence import LossWatch
 from headrace.core.monitoring.measures import MOST_METRICS, CostlyLine, keep_latest
+from headrace.core.monitoring.overflows import OverflowRecord
 from headrace.core.stored import migrations
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -47,6 +48,12 @@ ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 MOST_FAILED_CARDS = 4
 
 
+LONGEST_PLACE, MOST_PLACES = 96, 64
+Place = Annotated[str, Meta(max_length=LONGEST_PLACE)]
+Workplace = tuple[Place, Place]  # a process's devices and its cores: see trainer/workplace.py
+Workplaces = Annotated[tuple[Workplace, ...], Meta(max_length=MOST_PLACES)]  # a team has several
+
+
 class TrainerMetrics(Struct, array_like=True, gc=False):
     id: int
     name: Name
@@ -57,6 +64,7 @@ class TrainerMetrics(Struct, array_like=True, gc=False):
     batch_share: Amount  # below 1 if its batches were cut so that it keeps up
     # A byte for each of ACTIVITIES: the percentage of its time lately. For the rest it was late or behind.
     time_percent: Annotated[bytes, Meta(max_length=len(ACTIVITIES))] = b""
+    workplaces: Workplaces = ()
     costly: CostlyLine | None = None
 
 
@@ -358,6 +366,7 @@ class MetricsHistory(Struct):
     periods: Periods = field(default_factory=Periods)
     loss_watch: LossWatch = field(default_factory=LossWatch)
     scores: dict[str, Curve] = field(default_factory=dict)
+    overflows: OverflowRecord = field(default_factory=OverflowRecord)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
@@ -368,6 +377,7 @@ class MetricsHistory(Struct):
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)
+        self.overflows.enter(entry)
         if isinstance(entry, Version):
             self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):

@@ -21,6 +21,7 @@ from headrace.core.messages import (
     Message,
     Redirect,
 )
+from headrace.core.settings.config import Config
 from headrace.core.stored.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
@@ -32,12 +33,28 @@ def patience_s(every_s: float) -> float:
     return max(1.0, 4 * every_s)
 
 
+def lost_after_s(config: Config, every_s: float) -> float:
+    """How long a feeder may be silent before the run goes on without it."""
+    return max(config.run.lost_after_s, 16 * every_s)
+
+
+def filled_in(assignment: FeederAssignment, before: FeederAssignment | None) -> FeederAssignment:
+    """With what was left out, since it is as in the assignment before on the same link."""
+    if before is None:
+        return assignment
+    layout = before.layout if assignment.layout is None else assignment.layout
+    return replace(
+        assignment, layout=layout, atlas=before.atlas if assignment.atlas is None else assignment.atlas
+    )
+
+
 @dataclass(slots=True)
 class _Child:
     feeder: int
     address: str
     heard_at: float
     layout: bytes | None = None  # the last that it was sent
+    atlas: bytes | None = None  # likewise
 
 
 class Children(Receiver):
@@ -49,6 +66,7 @@ class Children(Receiver):
         self._routes: dict[int, tuple[Link, float]] = {}  # for each feeder below: which way, and since when
         self._last: FeederAssignment | None = None
         self._turn = 0
+        self._is_held = False
         # Time advances by at most two heartbeats a broadcast, so a parent that was paused accuses nobody.
         self._awake_s, self._broadcast_at = 0.0, host.now()
 
@@ -58,9 +76,13 @@ class Children(Receiver):
     def accept(self, link: Link, join: FeederJoin) -> None:
         """Take the link over, or redirect it to a child."""
         # A feeder may have gone back to its older link since it called, and hangs up on whichever is spare.
+        # So the one on which it still reports is kept, even if such calls have taken every place.
         if len(self._children) >= self._fanout:
+            in_use, heard_at = self._routes.get(join.feeder, (None, 0.0))
+            is_lively = self._awake_s - heard_at <= patience_s(self._last.every_s if self._last else 0.0)
             for older in [old for old, child in self._children.items() if child.feeder == join.feeder]:
-                self._drop(older)
+                if not (older is in_use and is_lively):
+                    self._drop(older)
         if len(self._children) >= self._fanout:
             link.send(Redirect(self._next_address()))
             link.finish()
@@ -95,8 +117,16 @@ class Children(Receiver):
             if link.backlog < MAX_BACKLOG_BYTES:
                 self._send(link, assignment, event_batches)
 
+    def hold(self, held: bool) -> None:
+        """While held, reports wait in their links. Do so only briefly, as that time counts as silence."""
+        if held or self._is_held:
+            for link in (*self._children, *self._silent):
+                link.hold(held)
+        self._is_held = held
+
     def drop_all(self) -> None:
         """Hang up on every child, after delivering what it has been sent."""
+        self.hold(False)
         for link in self._children:
             link.finish()
         self._hang_up_on_the_silent(Redirect(""))
@@ -133,8 +163,9 @@ class Children(Receiver):
     def _send(self, link: Link, assignment: FeederAssignment, durable: dict[int, int]) -> None:
         child = self._children[link]
         layout = None if assignment.layout == child.layout else assignment.layout
-        child.layout = assignment.layout
-        link.send(replace(assignment, layout=layout, durable=durable))
+        atlas = None if assignment.atlas == child.atlas else assignment.atlas
+        child.layout, child.atlas = assignment.layout, assignment.atlas
+        link.send(replace(assignment, layout=layout, atlas=atlas, durable=durable))
 
     def some_address(self) -> str:
         """Of a child that has lately been heard, and another one each second. Empty if there is none."""

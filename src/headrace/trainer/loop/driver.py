@@ -32,6 +32,7 @@ from headrace.core.messages import (
     Written,
 )
 from headrace.core.monitoring.measures import CostlyLine, Means, Measures
+from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -103,10 +104,12 @@ class ReplicaDriver(Generic[BatchT]):
         self._private: Callable[[int, int], Bytes] | None = None
         self.hands_off = False  # another thread may be computing on the model, so it is only read
         self.weights, self.joins, self.sees_keepers = FirstWeights(), False, True  # see Attach
+        self.workplaces: Workplaces = ()
         self.final_file: Bytes | None = None  # see Dismiss
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
+        self.has_overflowed: Callable[[], bool] = lambda: False  # see state/overflow.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
         self.costliest: Callable[[], CostlyLine | None] = lambda: None  # see costly_lines.py
         self._copies: dict[int, BatchT] = {}  # by the batch's number
@@ -178,6 +181,7 @@ class ReplicaDriver(Generic[BatchT]):
                 self.weights,
                 self.joins,
                 self.sees_keepers,
+                self.workplaces,
             )
         )
         self.means.hand_over(send)
@@ -317,6 +321,8 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.ReplicaChecked(event, replica.check_before_step())
             case ev.CheckReplica(event):
                 return ev.ReplicaChecked(event, replica.check_digest())
+            case ev.CheckWeights(request):
+                return ev.WeightsChecked(request, self.has_overflowed())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
                 try:
