@@ -9,6 +9,7 @@ The decision and the sum, about 10 ms, are the host's, so a step of 65 ms cannot
 
 **No GPU has run what follows.** So it is off by default, and its gains are counts, not times. The kernels ran in Triton's interpreter, with their twins' bits, and were compiled for an H200.
 All 89 tests of `tests/team`, with 12 mixes, passed on the CPU's stand-in with every way on.
+None of the targets has been measured: 1.04 times the plain loop at 248 ms, 1.2 at 65 ms, and 1.03 at 1 B. The first thing to do with a GPU is `HEADRACE_GPU_FAST=1 pytest tests/gpu`, and then a team of two.
 
 ## The ways, one by one
 
@@ -45,6 +46,7 @@ Each has a name in `HEADRACE_GPU_FAST`, so that each can be timed alone. `tests/
 
 ## Why a short pass took twice as long
 
+This is worked out from the code and those figures: the hooks have not been timed on a GPU.
 The transformer's passes took 54.5 ms in place of 22.6, and the U-Net's 33.5 in place of 16.6. At longer passes there was no difference. A short pass is bound by the thread that launches its kernels, and hooks run on that thread.
 They began a copy for every 256 KB, so for each large tensor: 32 ms over 36 tensors is 0.9 ms each. Each copy takes a poll of the stager's socket, five launches, two changes of stream, an event and a message.
 
