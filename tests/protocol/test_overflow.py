@@ -2,8 +2,9 @@
 
 import pytest
 
-from headrace.core.messages import Snapshot
+from headrace.core.messages import Saved, Snapshot
 from tests.protocol.script import Run, story
+from tests.simulator.test_followers import Watcher
 
 
 def overflow(run: Run, *trainers: str) -> int:
@@ -33,3 +34,17 @@ def test_a_run_that_is_stopped_closes_at_its_last_finite_checkpoint():
         run.stop(drain=False)
         run.close_and_audit()
         assert (run.restores, run.committed) == ([0], 0)
+
+
+def test_a_follower_gets_none_of_them_and_goes_on_after_the_restore():
+    with story(homes=(0, 1), checkpoint_every_s=8.0) as run:
+        keepers = run.site.scenario.config.run.keepers
+        watcher = Watcher(run.site.network, "desk", lambda each, failed: each.ask_keepers(keepers, failed))
+        run.until("the follower has weights", lambda: len(watcher.got) > 1)
+        finite = overflow(run, "trainer-0", "trainer-1")
+        run.until("it has been asked for often", lambda: len(run.seen(Saved, lambda x: x.version < 0)) > 4)
+        assert not run.restores
+        run.until("the run goes back", lambda: run.restores, 10)
+        assert max(watcher.got) <= finite
+        run.until("the follower goes on", lambda: watcher.version > finite)
+        assert run.errors == []

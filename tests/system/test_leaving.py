@@ -256,6 +256,34 @@ def test_a_process_that_exits_without_its_commit_fails(tmp_path, how):
     assert "without a commit of version 3" in ended.stderr
 
 
+# Its worker dies just as it begins to wait for its commit, as when a scheduler signals a whole step.
+WITH_A_WORKER = """
+import multiprocessing, os, sys, headrace, torch
+
+loader = torch.utils.data.DataLoader([0], num_workers=1, persistent_workers=True)
+list(loader)
+model = torch.nn.Linear(2, 1)
+trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), run=sys.argv[1], node="stager-0")
+for batch in trainer.batches(4):
+    (loss := model(batch["x"]).mean()).backward()
+    if trainer.step(loss).applied and trainer.version == 3:
+        break
+
+def leave(real=trainer._driver.leave, worker=multiprocessing.active_children()[0].pid):
+    os.kill(worker, 9)
+    os.waitid(os.P_PID, worker, os.WEXITED | os.WNOWAIT)
+    real()
+
+trainer._driver.leave = leave
+"""
+
+
+def test_the_death_of_a_dataloaders_worker_does_not_keep_an_exit_from_committing(site):
+    command = [sys.executable, "-c", WITH_A_WORKER, site.run.directory]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    assert site.committed == 3
+
+
 def test_a_trainer_that_sees_no_keepers_directory_gets_the_final_version_after_all_have_exited(tmp_path):
     directory, afar = tmp_path / "run", tmp_path / "afar"
     with launch(directory, update_log_mb=1e-6) as run:

@@ -75,3 +75,19 @@ def test_a_hold_that_is_ended_early_holds_nothing_more(calls):
             hold.end()
         signal.raise_signal(signal.SIGUSR1)
         assert calls == ["handler"]
+
+
+def test_a_dead_workers_error_waits_for_the_work_and_is_passed_over_at_exit():
+    def raise_as_pytorch_does(*_):
+        raise RuntimeError("A worker is killed")
+
+    before, done = signal.signal(signal.SIGCHLD, raise_as_pytorch_does), []
+    try:
+        with signals.heedless_of_workers(), signals.held(), signals.let_through():
+            signal.raise_signal(signal.SIGCHLD)
+        with pytest.raises(RuntimeError), signals.held():
+            signal.raise_signal(signal.SIGCHLD)
+            done.append("work")
+    finally:
+        signal.signal(signal.SIGCHLD, before)
+    assert done

@@ -70,7 +70,7 @@ class ReplicaMachine:
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
         self.dismissed_for = ""  # its error
-        self.has_overflowed = False  # when it was last asked for a snapshot
+        self.has_overflowed = False  # when it was last asked for its weights
         self.departure, self._held, self._batches = Departure(), HeldVersion(state), Batches()
         self._evaluations = Evaluations(evaluate_every, self._batches)
         self._gradients = OwnGradients(self._held, self._batches, self._evaluations)
@@ -204,12 +204,8 @@ class ReplicaMachine:
                 return self._check_before(event)
             case ev.ReplicaChecked():
                 return self._on_checked(event)
-            case ev.WeightsChecked(request, have_overflowed):
-                if have_overflowed:  # C1: weights that have overflowed are never saved
-                    self.has_overflowed = True
-                    return [*self._moves.give_up_version(), *self._after_check(request)]
-                self.has_overflowed = False
-                return self._start_save(request)
+            case ev.WeightsChecked():
+                return self._on_weights_checked(event)
             case ev.UpdateApplied():
                 return self._moves.on_applied(event, now)
             case ev.UpdateRepeated():
@@ -396,7 +392,7 @@ class ReplicaMachine:
             case Save():
                 if not self.has_version:  # C1: a replica that has gone wrong is never saved
                     return [Saved(-1, self._held.state, 0, None)]
-                return [ev.CheckWeights(event)] if _is_snapshot(event) else self._start_save(event)
+                return [ev.CheckWeights(event)]
             case EvalBatch(version):
                 self._held.distrust()
                 return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
@@ -404,6 +400,14 @@ class ReplicaMachine:
                 return [EvalLoss(version, results)]
 
     # Saving. A Save always gets an answer.
+
+    def _on_weights_checked(self, checked: ev.WeightsChecked) -> Effects:
+        """Only a snapshot makes it give its version up, so that no follower changes the training."""
+        self.has_overflowed = checked.have_overflowed
+        if not checked.have_overflowed:  # C1: weights that have overflowed are never saved or followed
+            return self._start_save(checked.request)
+        effects = self._moves.give_up_version() if _is_snapshot(checked.request) else []
+        return [*effects, Saved(-1, self._held.state, 0, None)]
 
     def _start_save(self, request: Save) -> Effects:
         """The share is copied in the background only if the loop is about to compute."""

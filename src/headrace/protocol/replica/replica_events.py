@@ -159,7 +159,7 @@ class ReplicaChecked:
 
 @dataclass(slots=True)
 class CheckWeights:
-    """Before a snapshot: find out whether training has made them overflow."""
+    """Before they are copied out: find out whether training has made them overflow."""
 
     request: Save
 

@@ -19,7 +19,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import Committed, Keep, LeaveAnswer
 from headrace.protocol.replica.session import NO_VERDICT
-from headrace.trainer.loop import ending, left_open
+from headrace.trainer.loop import ending, left_open, signals
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
@@ -159,7 +159,11 @@ class Closer:
         )
 
     def _close_at_exit(self) -> None:
-        self._finalizer.cancel()
+        with signals.heedless_of_workers():  # if one cuts in before this, the finalizer is a second try
+            self._finalizer.cancel()
+            self._leave_at_exit()
+
+    def _leave_at_exit(self) -> None:
         access = self._access
         try:
             while not access.has_left and access.is_own_process:

@@ -18,9 +18,10 @@ from typing import Any
 
 from headrace.core.errors import HeadraceError
 
-# Those with which people, schedulers and timers end a job.
+# Those with which people, schedulers and timers end a job, and a DataLoader ends it if a worker has died.
 ENDING = [
-    signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU")
+    signal.Signals[f"SIG{name}"]
+    for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU", "CHLD")
 ]
 # `signal` tries to make an enum of each handler, which took a sixth of the time of a backward pass's hooks.
 _plain = import_module("_signal")
@@ -160,6 +161,20 @@ def let_through() -> Iterator[None]:
         yield
     finally:
         hold.is_on = not hold.is_over
+
+
+@contextmanager
+def heedless_of_workers() -> Iterator[None]:
+    """For a process that is exiting. What ended it may end its workers too, and PyTorch raises for each."""
+    handler = _plain.getsignal(signal.SIGCHLD)
+    if not callable(handler) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    try:
+        _plain.signal(signal.SIGCHLD, lambda *_: None)
+        yield
+    finally:
+        _plain.signal(signal.SIGCHLD, handler)
 
 
 def waiting() -> list[int]:

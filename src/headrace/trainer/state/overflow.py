@@ -1,4 +1,4 @@
-"""Finds out whether training has made a replica's weights overflow. It is asked only before a save.
+"""Finds out whether training has made a replica's weights overflow. It is asked before they are saved.
 
 A model may hold values that are not finite on purpose, as in a mask. So only the trained weights are looked
 at, and only for more such values than they had as the script built them or as they were last loaded. What was
