@@ -168,3 +168,8 @@ def test_the_leader_names_one_mean_and_a_long_round_once_half_have_a_long_sample
     assert chosen(usual, long) == (105, 2.0)
     assert chosen(usual, usual, replace(long, is_due=True)) == (100, 2.0)
     assert chosen(replace(long, long_share=0.25)) == (120, 0)
+
+
+def test_a_packed_batch_is_not_ended_by_the_clock_which_would_cut_off_its_small_samples():
+    node = warmed(SIZE)
+    assert node.batcher.packer.status and node.batcher.within_s(node.session, SIZE, FULL_BYTES) == 0

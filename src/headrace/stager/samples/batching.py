@@ -137,9 +137,12 @@ class Batcher:
         return batch, nbytes
 
     def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
-        """After how long the others would be waiting for this batch; 0 if unknown, or if it must be whole."""
-        assignment = self._view.assignment
-        if not (assignment and assignment.round.batch_s and samples) or session.supply.exact:
+        """After how long the others would be waiting for this batch; 0 if unknown, or if it must be whole.
+
+        A packed one must. If its large samples come first it seems late, and what is left is the small ones.
+        """
+        assignment, is_whole = self._view.assignment, session.supply.exact or self.packer.status
+        if not (assignment and assignment.round.batch_s and samples) or is_whole:
             return 0.0
         if not (own_s := session.speed.cost.predict_s(samples, nbytes)):
             return 0.0
