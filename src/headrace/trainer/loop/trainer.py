@@ -272,8 +272,8 @@ class Trainer:
             loss_of: Returns the mean loss of a part, which is a `Batch`. A GradScaler is applied for you.
             size: The samples in a part, unless the batch has fewer.
             seconds: Stop after about this long. By default it stops once the other trainers would have to
-                wait, unless the batches are `exact`. With `math.inf` it never stops early. The last parts may
-                have as few as a quarter of `size`, again unless the batches are `exact`.
+                wait, unless the batches are `exact` or packed. With `math.inf` it never stops early. The last
+                parts may have as few as a quarter of `size`, unless the batches are `exact`.
         """
         if self._accumulator is None:
             raise HeadraceError("A team cannot use accumulate: call trainer.backward on each part's loss.")
