@@ -66,6 +66,16 @@ Four trainers had batches of 64 in parts of 16, half a second of sleep for each,
 
 There are more versions and more samples in the same time, so the loss should be no worse. It was not measured. The frozen cases do not compute in parts, and gain nothing from this.
 
+A packed batch is [not ended so](bugs/clock-cut-off-packed-batches-small-samples.md).
+
+**Held-out loss, measured later.** Three trainers fitted a small network for 30 s, old and new code side by side on crowded cores, with three seeds. They made only about 120 versions, so this would show only a large harm.
+
+| Mean of the last 5 s | Before | Now |
+|---|---|---|
+| Ragged, in a plain loop | 1.48, 1.47, 1.41 | 1.51, 1.47, 1.34 |
+| Of one size, with `accumulate` | 1.55, 1.36, 1.43 | 1.53, 1.40, 1.37 |
+| Ragged, with `accumulate` | 1.42, 1.55, 1.34 | 1.37, 1.50, 1.42 |
+
 ## Wrong guesses
 
 - **That `heavy` had much to gain.** Its limit in bytes had already made most batches nearly full. The large gain is for batches by count, which no frozen case has.
