@@ -35,6 +35,7 @@ class PutAssembly:
         self.room_bytes = 0  # that it has been granted, for what it borrows
         self.heard_at = 0.0  # its last new piece, by the clock of spanning.py
         self.asking: set[str] = set()  # the lenders that have yet to answer
+        self.asked_at = 0.0  # when those requests were made, by the clock of spanning.py
         self.ask_at, self.pause_s = 0.0, FIRST_PAUSE_S  # for the next round of requests
         self.corners: Indices = np.empty((0, cut.axes), np.int64)  # a row for each tile, once it has begun
         self._seen_puts = -1  # of its steps, on this node
@@ -59,8 +60,9 @@ class PutAssembly:
 
     @property
     def needed_bytes(self) -> int:
-        """For the cells that it still lacks, and for keeping track of its tiles."""
-        cells_bytes = max(0, self._missing_cells) * self.first.recipe.cell_bytes // self._cut.cube_cells
+        """For the cells that it still lacks, for joining one sample, and for keeping track of its tiles."""
+        cells = max(0, self._missing_cells) + len(self.steps) * math.prod(self._cut.padded_tile)
+        cells_bytes = cells * self.first.recipe.cell_bytes // self._cut.cube_cells
         return cells_bytes + self.corners.nbytes + TILE_BYTES * len(self.corners) * len(self.steps)
 
     def take_local(self) -> bool:

@@ -8,6 +8,7 @@ import logging
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 
 from headrace.core.columns import Bytes, Indices
 from headrace.core.host import Host, Link, Receiver
@@ -17,6 +18,8 @@ from headrace.feeder.assembly import PutAssembly
 from headrace.feeder.joiner import TilePatch
 
 BORROWER_LINKS = 16
+MOST_QUEUED = 32  # requests for one lender that answers, before no more puts are begun
+LATELY_S = 0.5  # within which it has answered, for that
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +47,20 @@ class Borrower(Receiver):
         self._host, self._clock, self._on_news = host, clock, on_news
         self._waiting: dict[str, deque[PieceRequest]] = {}  # by address, the oldest first
         self._calls: dict[Link, _LenderCall] = {}
+        self._answered_at: dict[str, float] = {}  # by address, until it has been silent for a while
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether requests queue for a lender that does answer. A silent one holds up no other's."""
+        return any(
+            len(call.requests) + len(self._waiting.get(call.address, ())) >= MOST_QUEUED
+            for call in self._calls.values()
+            if self._answered_at.get(call.address, -inf) >= self._clock() - LATELY_S
+        )
+
+    def is_in_line(self, assembly: PutAssembly) -> bool:
+        """Whether it waits for its turn with a lender that does answer."""
+        return not self._answered_at.keys().isdisjoint(assembly.asking)
 
     def ask(self, address: str, request: PieceRequest) -> None:
         """Call `dial` after the last."""
@@ -63,6 +80,7 @@ class Borrower(Receiver):
 
     def hang_up(self, heard_before: float) -> None:
         """On lenders that have been silent since then, and on those that nobody waits for any more."""
+        self._answered_at = {address: at for address, at in self._answered_at.items() if at >= heard_before}
         for address, requests in list(self._waiting.items()):
             if waiting := deque(request for request in requests if not request.assembly.is_over):
                 self._waiting[address] = waiting
@@ -77,6 +95,7 @@ class Borrower(Receiver):
         if not isinstance(message, LentPieces):
             return self.on_down(link)
         call.heard_at, assembly = self._clock(), call.requests[0].assembly
+        self._answered_at[call.address] = call.heard_at
         try:
             self._take(call, message, payload)
         except (ValueError, TypeError, IndexError) as error:

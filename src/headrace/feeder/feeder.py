@@ -18,7 +18,7 @@ from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.settings.config import MB, Config
-from headrace.core.settings.memory_budget import share_bytes
+from headrace.core.settings.memory_budget import borrowing_bytes, share_bytes, simulation_bytes
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog, reach
@@ -42,11 +42,13 @@ class RingMemory(NamedTuple):
 
     nbytes: float = inf
     is_ceiling: bool = True  # or else `ring_mb` alone is set, which may allow the running ranks more
+    total_bytes: float = inf  # with the feeder's
 
     @classmethod
     def of(cls, config: Config, node_bytes: float) -> "RingMemory":
         settings = config.simulation
-        return cls(share_bytes(config, node_bytes, 1, 0), bool(settings.memory_mb or not settings.ring_mb))
+        is_ceiling = bool(settings.memory_mb or not settings.ring_mb)
+        return cls(share_bytes(config, node_bytes, 1, 0), is_ceiling, simulation_bytes(config, node_bytes))
 
 
 class Feeder:
@@ -84,6 +86,8 @@ class Feeder:
         self.foreign_ranks = 0  # as in FeederReport
         self._left_at: dict[RingSource, float] = {}  # when each ring that still has data was left by its rank
         self.ring_memory = RingMemory()
+        self.count_runs: Callable[[], int] = lambda: 1  # whose feeders share that memory
+        self.spanning.room_bytes = self._room_to_borrow
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
         self.take_last_rings: Callable[[], None] = lambda: None
@@ -125,6 +129,11 @@ class Feeder:
     def ring_memory_bytes(self) -> float:
         """For the data of all the node's rings."""
         return max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
+
+    def _room_to_borrow(self) -> float:
+        """Each run has an equal part, so that one that has paused takes none of the others'."""
+        rings_bytes = sum(source.reader.touched_bytes for source in self._sources)
+        return borrowing_bytes(self.ring_memory.total_bytes, rings_bytes) / self.count_runs()
 
     def load_in(self, source: RingSource) -> int:
         """What it has yet to send of that ring, as in Backlog."""

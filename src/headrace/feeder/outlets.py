@@ -210,6 +210,7 @@ class Outlets:
         endings = self._ended_lately()
         feeder = Feeder(host, run.config, node, on_closed, self._ensemble_ranks)
         feeder.clock, feeder.ring_memory = self._first.clock, self._first.ring_memory
+        feeder.count_runs = self._first.count_runs = lambda: 1 + len(self._outlets)
         feeder.spanning.listen = lambda receiver, limit: host.listen(f"{self._ip}:0", receiver, limit=limit)
         with suppress(OSError):  # without a port, it only relays for nobody
             feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)

@@ -6,10 +6,11 @@ leader's atlas names (borrower.py, lender.py). The put then joins the backlog, a
 Nothing is marked as sent before that, so a feeder that inherits the rings simply starts again.
 
 Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds
-keep that finite. A feeder borrows ROOM_BYTES and one put's worth at most. It gives a put up if no new piece
-comes for the whole patience, though all ranks have left its steps. And boxes that only other nodes can want
-take at most half of a ring, once they have waited for half the patience. The patience does not run while the
-leader is not heard, since the atlas stands still too.
+keep that finite. A feeder borrows ROOM_BYTES and one put's worth at most, and only what the node's memory has
+room for. It gives a put up if no new piece comes for the whole patience, though all ranks have left its steps
+and it has had its turn to ask. And boxes that only other nodes can want take at most half of a ring, once
+they have waited for half the patience. The patience does not run while the leader is not heard, since the
+atlas stands still too.
 
 journal/spanning.md has the other designs.
 """
@@ -81,11 +82,13 @@ class Spanning:
         # It is called only once a rank has put such a kind.
         self.listen: Listen = lambda receiver, limit: ""
         self.address = ""
+        self.room_bytes: Callable[[], float] = lambda: inf  # of the node's memory, for all that it borrows
         self._loans: dict[BoxHistory, Loans] = {}
         self._assemblies: dict[WholeCopy, PutAssembly] = {}  # until their samples need no more of the rings
         self._due: deque[PutAssembly] = deque()  # whose ranks have put the last target. They wait for room.
         self._gathering: dict[PutAssembly, None] = {}
         self._borrowed_bytes = 0
+        self._lacks_room = False  # for the first that is due, until something is released
         self._clock_s = 0.0
         self._heard_at = host.now()
         self._every_s = 0.0
@@ -200,8 +203,10 @@ class Spanning:
             may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
             if may_come:
                 assembly.heard_at = self._clock_s
-            elif self._clock_s > assembly.heard_at + self._patience_s:
-                self._refuse(assembly, Reason.PIECE_MISSING)
+            elif self._clock_s > (until := assembly.heard_at + self._patience_s):
+                if assembly.asked_at > until or not self._borrower.is_in_line(assembly):
+                    self._refuse(assembly, Reason.PIECE_MISSING)
+        self._lacks_room = False  # rings may have shrunk
         self._borrower.hang_up(silent_since)
         self._tick_in(0)
 
@@ -287,7 +292,7 @@ class Spanning:
         self._tick_at = inf
         for _ in range(BEGUN_AT_ONCE):
             if self._may_begin:
-                self._begin(self._due.popleft())
+                self._begin(self._due[0])
         now = self._host.now()
         for assembly in list(self._gathering):
             if assembly.take_local():
@@ -305,22 +310,36 @@ class Spanning:
 
     @property
     def _may_begin(self) -> bool:
-        return bool(self._due) and self._borrowed_bytes < ROOM_BYTES
+        has_room = self._borrowed_bytes < ROOM_BYTES and not self._lacks_room
+        return bool(self._due) and has_room and not self._borrower.is_behind
 
     def _begin(self, assembly: PutAssembly) -> None:
-        """Only now does its patience start to run."""
-        if assembly.is_over:
-            return
+        """The first that is due, if there is room. Only now does its patience start to run."""
+        if not (assembly.is_over or len(assembly.corners)):
+            self._lay_out(assembly)
+        if not assembly.is_over:
+            assembly.take_local()
+            needed, room = assembly.needed_bytes, self.room_bytes()
+            # Unless the user has stated the memory, one put may always go.
+            if needed > room and self._config.simulation.memory_mb:
+                assembly.sentence = _too_large(assembly.first.put.kind, needed, room)
+                self._refuse(assembly, Reason.PIECE_DROPPED)
+            elif self._borrowed_bytes and self._borrowed_bytes + needed > room:
+                self._lacks_room = True
+                return
+            else:
+                self._gathering[assembly] = None
+                assembly.room_bytes, assembly.heard_at = needed, self._clock_s
+                self._borrowed_bytes += needed
+        self._due.popleft()
+
+    def _lay_out(self, assembly: PutAssembly) -> None:
         put, cut, priorities = assembly.first.put, assembly.first.recipe.cut, assembly.held.priorities
         numbers = [] if assembly.refusal else anchors.owned(cut, *split(assembly.box), put.step)
         if assembly.refusal or math.prod(map(len, numbers)) != put.count:
             return self._refuse(assembly, Reason.CORRUPT)
         indices = Permutation(self._config.run.seed, put).indices(priorities.start, priorities.stop)
         assembly.begin(anchors.corners_of(cut, numbers, indices))
-        self._gathering[assembly] = None
-        assembly.take_local()
-        assembly.room_bytes, assembly.heard_at = assembly.needed_bytes, self._clock_s
-        self._borrowed_bytes += assembly.room_bytes
 
     def _ask(self, assembly: PutAssembly) -> None:
         lenders, rows = self._lenders_of(assembly.loans), assembly.unfinished_rows()
@@ -331,6 +350,7 @@ class Spanning:
         # Owners that all began with the same lender would queue for its few links.
         for address in self._host.random.sample(list(by_address), len(by_address)):
             self._borrower.ask(address, PieceRequest(assembly, by_address[address], rows))
+        assembly.asked_at = self._clock_s
         assembly.ask_at = self._host.now() + LONGEST_PAUSE_S  # unless the last answer says otherwise
 
     def _lenders_of(self, loans: Loans) -> Lenders:
@@ -349,6 +369,8 @@ class Spanning:
     def _review(self, assembly: PutAssembly) -> None:
         """After an answer."""
         self._conclude(assembly)
+        if self._due:
+            self._tick_in(FIRST_PAUSE_S)
         if not (assembly.is_over or assembly.asking):
             assembly.ask_at = self._host.now() + assembly.pause_s
             self._tick_in(assembly.pause_s)
@@ -384,9 +406,16 @@ class Spanning:
         """Its samples have left, or been dropped."""
         self._end(assembly)
         del self._assemblies[assembly.first]
-        self._borrowed_bytes -= assembly.room_bytes
+        self._borrowed_bytes, self._lacks_room = self._borrowed_bytes - assembly.room_bytes, False
         if self._due:
             self._tick_in(0)
+
+
+def _too_large(kind: str, needed: int, room: float) -> str:
+    return (
+        f"A feeder needs {math.ceil(needed / MB):,} MB to join a put of the kind {kind!r}, and its node's rings "
+        f"leave it {int(room // MB):,} MB: raise simulation.memory_mb, or coarsen the kind."
+    )
 
 
 def _read_box(copy: WholeCopy, entry: PutEntry) -> tuple[Box | None, Arrays | Reason]:

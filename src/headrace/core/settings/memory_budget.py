@@ -38,6 +38,7 @@ BATCH_SHARE = 0.1  # of the samples' memory: the half of that overhead which is 
 LEAST_BUFFER_SHARE, LEAST_BATCH_ROOM_BYTES = 0.25, 8 * MB
 BLOCK_OBJECTS_BYTES = 2048  # a block's Python objects, beyond what its buffer counts
 LEAST_RING_BYTES = MB
+LEAST_BORROWED_BYTES = 8 * MB  # out of a feeder's PROCESS_BYTES, so that full rings can still empty
 
 
 class Models(NamedTuple):
@@ -174,9 +175,19 @@ def ring_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int 
 
 def share_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int) -> int:
     """As `ring_bytes`, but by the node's memory alone."""
-    total = int(config.simulation.memory_mb * MB or SIMULATION_NODE_SHARE * node_bytes)
+    total = simulation_bytes(config, node_bytes)
     for_feeder = max(PROCESS_BYTES, total // 8)  # it cuts tiles out of the rings into memory of its own
     return max(LEAST_RING_BYTES, (total - for_feeder) // ranks - tables_bytes)
+
+
+def simulation_bytes(config: Config, node_bytes: float) -> int:
+    """For a node's rings and its feeder."""
+    return int(config.simulation.memory_mb * MB or SIMULATION_NODE_SHARE * node_bytes)
+
+
+def borrowing_bytes(total_bytes: float, rings_bytes: int) -> float:
+    """For the cells that a feeder has from other nodes, and the samples that it makes of them."""
+    return LEAST_BORROWED_BYTES + max(0, total_bytes - PROCESS_BYTES - rings_bytes)
 
 
 def mappable_ring_bytes(config: Config, address_space_left: int) -> int:

@@ -1,0 +1,88 @@
+"""Samples that span ranks, when a feeder has more to join than it has time or memory for."""
+
+import pytest
+
+from headrace.core.settings.config import MB, Config, SimulationSettings
+from headrace.core.settings.memory_budget import LEAST_BORROWED_BYTES, PROCESS_BYTES
+from headrace.feeder.borrower import MOST_QUEUED
+from headrace.feeder.feeder import Feeder, RingMemory
+from headrace.feeder.spanning import BEGUN_AT_ONCE
+from tests.spanning.cases import PAIR, Case, whole
+from tests.spanning.nodes import Play
+
+FIELD = Case(whole(32, 32, **PAIR), (2, 2), nodes=2)
+STATED = Config(simulation=SimulationSettings(memory_mb=256))
+
+
+def far_apart(play, latency_s):
+    play.nodes.network.latency_s = latency_s
+    return play
+
+
+@pytest.mark.parametrize("steps_at_once", [5, 300])
+def test_waiting_in_line_for_a_lender_that_answers_takes_no_patience(steps_at_once):
+    """A feeder gets about ten answers a second, so the last put waits for several times the patience."""
+    play = far_apart(Play(FIELD, ring_bytes=16 * MB, slots=4096), 0.05)
+    for first in range(0, 300, steps_at_once):
+        for step in range(first, first + steps_at_once):
+            play.put(step)
+        play.nodes.run(0.05)
+    play.nodes.run(60)
+    assert play.finish() == {"sent": 299, "no_target": 1}
+
+
+def test_puts_that_a_feeder_has_no_time_to_join_count_as_its_backlog():
+    play = far_apart(Play(FIELD, ring_bytes=16 * MB, slots=4096), 0.05)
+    play.steps(range(10), 0.3)
+    play.steps(range(10, 400), 0.01)
+    for feeder in play.nodes.feeders:
+        assert feeder.spanning.bytes_due_before(play.nodes.world.now) > 0
+        assert len(feeder.spanning._gathering) <= MOST_QUEUED + BEGUN_AT_ONCE
+    play.nodes.run(60)
+    assert play.finish() == {"sent": 399, "no_target": 1}
+
+
+def with_room(config, nbytes):
+    play = Play(FIELD, config)
+    for feeder in play.nodes.feeders:
+        feeder.spanning.room_bytes = lambda: nbytes
+    return play
+
+
+def test_a_feeder_borrows_no_more_than_the_node_has_room_for():
+    play = with_room(STATED, 50_000)
+    for feeder in play.nodes.feeders:
+        feeder.is_sending = False
+    play.steps(range(40))
+    play.nodes.run(30)
+    for feeder in play.nodes.feeders:
+        assert 0 < feeder.backlog.load <= feeder.spanning._borrowed_bytes <= 50_000
+        feeder.is_sending = True
+    assert play.finish() == {"sent": 39, "no_target": 1} and not play.nodes.sentences
+
+
+def test_a_put_that_cannot_be_joined_within_the_stated_memory_is_dropped_with_a_sentence():
+    play = with_room(STATED, 5000)
+    play.steps(range(10))
+    assert play.finish() == {"piece_dropped": 9, "no_target": 1}
+    assert play.nodes.sentences and all("raise simulation.memory_mb" in s for s in play.nodes.sentences)
+
+
+def test_with_no_stated_memory_one_put_at_a_time_is_joined():
+    play = with_room(Config(), 5000)
+    play.steps(range(10))
+    assert play.finish() == {"sent": 9, "no_target": 1}
+
+
+def test_runs_share_what_the_rings_leave_of_the_nodes_memory():
+    play = Play(FIELD, STATED)
+    node = play.nodes.feeders[0]
+    feeder = Feeder(node.process, STATED, "sim-0", lambda: None)
+    feeder.ring_memory = RingMemory.of(STATED, 4096 * MB)
+    empty = 256 * MB - PROCESS_BYTES + LEAST_BORROWED_BYTES
+    assert feeder.spanning.room_bytes() == empty
+    play.steps([0])
+    feeder._sources = dict.fromkeys(node.sources)
+    touched = sum(source.reader.touched_bytes for source in node.sources)
+    feeder.count_runs = lambda: 2
+    assert touched and feeder.spanning.room_bytes() == (empty - touched) / 2
