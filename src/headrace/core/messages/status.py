@@ -74,6 +74,16 @@ class Announcement(Struct, array_like=True, gc=False):
     misses: Natural  # the most gradients in a row that any of them has had left out
     nbytes: Natural = 0  # of the largest of their batches
     slip_s: Amount = 0.0  # how much later than they were due all of them are now expected: see strikes.py
+    receipt: bytes = b""  # the one that it is likely to have, or empty if that cannot be told
+
+
+class PackingStatus(Struct, array_like=True, gc=False):
+    """Of a stager that packs its batches: see stager/samples/packing.py."""
+
+    sample_bytes: Amount  # on average
+    long_s: Seconds = 0.0  # what its batches would take in a long round, or 0 if no long sample waits
+    long_share: Amount = 0.0  # of its trainers, that would have one
+    is_due: bool = False  # they have waited long enough
 
 
 class GradientStatus(Struct, array_like=True, gc=False):
@@ -95,6 +105,7 @@ class GradientStatus(Struct, array_like=True, gc=False):
     choices_s: tuple[Seconds, ...] = ()
     claims: tuple[Balance, ...] = ()  # how far each of those is overdue: see stager/samples/shortlist.py
     is_in_step: bool = False  # every round grants that extension: see UpdateLag
+    packing: PackingStatus | None = None
 
 
 class SumStatus(Struct, array_like=True, gc=False):

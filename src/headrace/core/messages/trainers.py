@@ -8,7 +8,7 @@ from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
-from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.measures import CostlyLine, Means, Measures
 from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.samples import Span
 from headrace.core.stored.records import Decision, FileRef, FirstWeights
@@ -75,6 +75,7 @@ class BatchRef(Message):
     schemas: dict[str, bytes]  # of every kind seen so far
     mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
     is_repeat: bool = False  # see Batch
+    within_s: Seconds = 0.0  # a loop that computes in parts stops after this long; 0 for no limit
 
 
 class Recall(Message):
@@ -165,6 +166,7 @@ class Gradient(Message):
     draft: int = 0
     measures: Measures | None = None
     samples: Natural = 0  # it is of so many of the batch's first, and any others go back
+    costly: CostlyLine | None = None
 
 
 class Abandon(Message):

@@ -56,6 +56,7 @@ class Reason(StrEnum):
     PIECE_DROPPED = "piece_dropped"  # a box that it spans was not copied, or has had to leave its ring
     PIECE_MISSING = "piece_missing"  # some of its cells did not come in time
     BOXES_DIFFER = "boxes_differ"  # the boxes that it spans overlap, or have different scalars
+    TOO_LARGE = "too_large"  # staging.memory_mb leaves a trainer node no room for a sample of its size
 
 
 class Phase(StrEnum):

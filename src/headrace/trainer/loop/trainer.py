@@ -21,6 +21,7 @@ from headrace.core.settings.run import Run, check_settled, node_name
 from headrace.core.stored.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
+from headrace.trainer.device import Device
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
@@ -75,6 +76,8 @@ class Trainer:
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only a stock Adam, AdamW or SGD gains from it.
+        copy_on_host: Keep the copy of the state in the host's memory, though the GPU has room for it. That
+            leaves the room to batches, and costs a trip over the bus at every version.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -114,6 +117,9 @@ class Trainer:
         # 1 M (91 against 81), and takes three more copies of the model. Turn it on for a large model on a CPU
         # with cores and memory to spare. See journal/early-step.md and journal/stepping-ahead.md.
         step_ahead: bool = False,
+        # Leaves a GPU 12 bytes a parameter more for batches, with Adam. It is off because those bytes then
+        # cross the bus at every version. Turn it on if a batch fits only so. See journal/round-end.md.
+        copy_on_host: bool = False,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,
@@ -144,6 +150,7 @@ class Trainer:
             averaged_buffers,
             StepHooks(before_step, after_step),
         )
+        replica.reserve_copy(copy_on_host)
         self._unchecked_schedulers = parts_of(scheduler)
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement
@@ -166,6 +173,8 @@ class Trainer:
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer, driver.goes_by = own_weights.prepare_offer, replica.goes_by
         driver.has_overflowed, driver.workplaces = replica.has_overflowed, replica.workplaces()
+        if type(replica.device) is Device:  # an accelerator's work is not timed by the host's clock
+            driver.costliest = replica.costs.worst
         self._parts = parts = Parts(
             self._run,
             node,
@@ -229,7 +238,7 @@ class Trainer:
         A sample that is larger than `max_bytes` comes alone. With ragged samples, give a generous `size` and
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
         a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
-        first in the next batch, so large samples are used as often as small ones.
+        in a later batch, so large samples are used as often as small ones.
 
         With `exact`, every batch has `size` samples, so a compiled model is compiled once. None is then cut
         for a slow trainer. A batch that cannot be filled otherwise repeats some of its samples, as replays.
@@ -262,8 +271,9 @@ class Trainer:
         Args:
             loss_of: Returns the mean loss of a part, which is a `Batch`. A GradScaler is applied for you.
             size: The samples in a part, unless the batch has fewer.
-            seconds: Stop after about this long, so that trainers finish together however their speeds vary.
-                The last parts may then have as few as a quarter of `size`, unless the batches are `exact`.
+            seconds: Stop after about this long. By default it stops once the other trainers would have to
+                wait, unless the batches are `exact`. With `math.inf` it never stops early. The last parts may
+                have as few as a quarter of `size`, again unless the batches are `exact`.
         """
         if self._accumulator is None:
             raise HeadraceError("A team cannot use accumulate: call trainer.backward on each part's loss.")
@@ -297,7 +307,7 @@ class Trainer:
             replica.state.extras.refuse_change()
             batch._require_mask()
             self._team.complete_gradient(batch)
-        if replica.device.busy():
+        if replica.device.may_be_busy():
             with leaving.loop_call():
                 self._link.serve_device()
         value = number_in(loss)

@@ -17,7 +17,7 @@ const REASONS = {
   piece_dropped: ["waste", "a box was not copied"], piece_missing: ["critical", "a box never came"],
   boxes_differ: ["critical", "boxes do not fit"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
-  fatal: ["critical", "killed its trainers"],
+  fatal: ["critical", "killed its trainers"], too_large: ["critical", "too large for a trainer node"],
   no_feeder: ["critical", "no feeder read it"], other_release: ["critical", "of another release"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
   link_lost: ["critical", "its link broke"], rolled_back: ["critical", "undone by a restore"],
