@@ -19,7 +19,7 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0,
+    "team": 0, "attached": 0, "fields": [],
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -119,7 +119,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["attached"]:  # they share a file system, and a ring that a paused run soon fills
         mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
-    if mix["members"]:
+    if mix["members"] or mix["fields"]:
         mix["c_ranks"] = []
     return mix | {"settings": _settings(seed, mix, r), "seed": seed}
 
@@ -161,12 +161,20 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "place": "",  # an attached run's letter, in its nodes' names
         "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
+        "fields": _fields(seed),
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process
     }
     return ways | (BURSTS | {"pad_kb": 0, "settings": {"staging.unseen_mb": 64}} if seed % 10 == 5 else {})
+
+
+def _fields(seed: int) -> list[str]:
+    """The kinds that span ranks. They go with neither bursts nor `rank_weights`."""
+    if seed % 7 not in (0, 2) or seed % 10 == 5 or seed % 40 == 30:
+        return []
+    return ["field"] if seed % 20 == 10 else ["field", "whole"]  # one a step is too few to judge bias by
 
 
 def _settings(seed: int, mix: Mix, r: random.Random) -> dict[str, dict[str, Any]]:

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from check.cluster.attached import AttachedCluster
 from check.cluster.cluster import HEADRACE, Cluster
+from check.cluster.relaunch import rejoin
 from check.cluster.roles import Role
 from check.faults import deck, disks, grey, processes, saves, scripts
 from check.judge.ledger import LOSSES
@@ -177,6 +178,7 @@ def resume(c: Cluster, quickly: bool = False) -> None:
         with c.paused(c.on(node)) if c.random.random() < 0.5 else c.isolated([node]):
             _reopen(c, quickly, c.on(node))
             c.advances(c.random.choice([0, 8]))
+    rejoin(c)
     recover(c, "a resume")
     attach(c)
 
@@ -241,6 +243,7 @@ def strike(c: Cluster, fault: deck.Fault) -> None:
     if c.random.random() < 0.75 or "disk" in fault.__name__:
         for run in c.runs:
             recover(run, fault.__name__)
+        rejoin(c)
         time.sleep(c.random.uniform(0, 2))
 
 
@@ -262,6 +265,7 @@ def _faults(c: Cluster) -> None:
             resume(c)
     for run in c.runs:
         recover(run, "the last fault")
+    rejoin(c)
 
 
 def _stranger(c: Cluster) -> None:
@@ -299,6 +303,7 @@ def play(c: Cluster) -> None:
     if mix["attached"] and not mix["members"]:  # so that some incarnation has ended before they come
         c.send([rank for rank in c.ranks if rank.life in c.seen.latest][:1], signal.SIGUSR1)
         time.sleep(6)
+        rejoin(c)
     attach(c)
     if mix["calm"]:
         end = now() + (60 if mix["members"] else mix["seconds"] / 2)

@@ -12,13 +12,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from check.clients import fields as spanning
+
 Array = NDArray[Any]
 Box = tuple[int, int, int]  # origin, height, width
 
 MARK = np.frombuffer(bytes(b ^ 0x80 for b in b"a sample's bytes"), np.uint8)  # searched for on disk
 TILE, BUNCH, AFTER = 8, 8, 2
 GIANT_SAMPLES, GIANT_KB = 1100, 64
-PAIRED = ("mesh", "parts")  # the kinds that have targets
+PAIRED = ("mesh", "parts", "field")  # the kinds that have targets
+PROMISES = {"parts": ("I1", "I4"), "mesh": ("I2", "I3"), "ghosted": ("I2",)}  # of a sample, and a target
+PROMISES |= dict.fromkeys(spanning.RULES, ("I9", "I9"))
 UNITS = {"u": {"unit": "V"}}
 RULES: dict[str, dict[str, Any]] = {
     "mesh": {
@@ -98,6 +102,12 @@ def particles(salt: int, step: int) -> tuple[Array, Array]:
     return ids, noise(salt, step, ids, 2)
 
 
+def field(kind: str, history: int, step: int, xs: Array, ys: Array) -> Array:
+    """Of a kind that spans ranks. Its values are whole numbers, so a mean of four has only one rounding."""
+    u = cells(history, step, 900, xs, ys)
+    return u.astype(np.float32) if "coarsen" in spanning.RULES[kind] else u
+
+
 def target_steps(step: int, targets: int | None) -> list[int]:
     return [step + AFTER * k for k in range(1, (targets or 1) + 1)]
 
@@ -117,6 +127,11 @@ def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tu
             due = {"pad": padding(salt, step, [index], GIANT_KB)[0]}
         elif kind == "parts":
             due = _bunch(salt, step, index, targets)
+        elif kind in spanning.RULES:
+            got["position"], ranks = np.array(samples.position[i].tolist()), int(got["ranks"])
+            slabs = spanning.slabs(step, int(samples.rank[i]) % ranks, ranks)
+            corner = [at for slab in slabs for at in spanning.owned(kind, step, slab)][index]
+            due = _joined(kind, salt, step, corner, targets)
         else:
             got["position"] = np.array(samples.position[i].tolist())
             due = (
@@ -132,7 +147,7 @@ def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tu
         for name, wanted in due.items():
             if got[name].dtype != wanted.dtype or not np.array_equal(got[name], wanted):
                 of_target = name.startswith(("target/", "@"))
-                promise = {"parts": ("I1", "I4"), "mesh": ("I2", "I3"), "ghosted": ("I2",)}.get(kind, ("I1",))
+                promise = PROMISES.get(kind, ("I1",))
                 yield (
                     promise[of_target],
                     f"{name} of {kind} is not what rank {int(samples.rank[i])} put at {step}, {index}",
@@ -171,6 +186,21 @@ def _ghosted(salt: int, step: int, index: int) -> dict[str, Array]:
     xs, ys = np.arange(x - 2, x + TILE + 2).clip(0, height - 1), np.arange(y - 3, y + TILE + 3)
     ys = 1 + np.where((ys >= -1) & (ys <= width), ys, ys % width)
     return {"u": np.moveaxis(cells(salt, step, 500, xs, ys), 0, -1), "position": np.add(origin, (x, y))}
+
+
+def _joined(
+    kind: str, salt: int, step: int, corner: tuple[int, ...], targets: int | None
+) -> dict[str, Array]:
+    def state(at: int) -> Array:
+        u = field(kind, salt, at, *spanning.places(kind, corner))
+        if c := spanning.RULES[kind].get("coarsen"):
+            return np.asarray(u.reshape(2, u.shape[1] // c, c, -1, c).mean((2, 4), np.float64), u.dtype)
+        return u
+
+    due = {"u": state(step), "position": np.array(corner)}
+    if kind in PAIRED:
+        due["target/u"] = _window([*map(state, target_steps(step, targets))], targets)
+    return due
 
 
 def _bunch(salt: int, step: int, index: int, targets: int | None) -> dict[str, Array]:

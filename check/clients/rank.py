@@ -15,6 +15,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from itertools import product
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -23,8 +24,9 @@ import numpy as np
 
 import headrace
 from check.clients import data, native
+from check.clients import fields as spanning
 from check.clients.orders import Orders
-from check.records import Recorder, now
+from check.records import Recorder, now, until
 
 EPISODES = 700  # enough to fill the ring's table of records
 WATCHED_RECEIPTS = 150
@@ -52,11 +54,23 @@ class Rank:
         # this one is sure to be an earlier step to the Producer.
         self.reached = -1
         self.ghosts_at: tuple[int, int] | None = None  # the origin that was last declared
+        self.attempt = 0  # how often it has gone back
+        self.furthest = job["step"]  # of the steps that it has begun
+        self.board = spanning.Board(Path(job["root"])) if self.mix["fields"] else None
         self.begin_at(job["step"])
 
     def begin_at(self, step: int) -> None:
         """The salt is our own name for an incarnation. Every byte that is put depends on it."""
         self.salt, self.step, self.made = int.from_bytes(os.urandom(6), "big"), step, 0
+
+    def go_back(self, step: int) -> None:
+        self.begin_at(step)
+        self.attempt += 1
+
+    @property
+    def place(self) -> spanning.Place:
+        member, start = self.job["number"] // spanning.ranks_of(self.mix), int(os.environ["HEADRACE_START"])
+        return spanning.Place(spanning.history(member, start, self.attempt), self.step)
 
     def timed(self, call: Callable[..., Any], *args: object, **kwargs: object) -> Any:
         def waited_s() -> float:
@@ -75,21 +89,40 @@ class Rank:
         who = {"rank": number % 2, "member": number // 2} if self.mix["members"] else {"rank": number}
         self.out = self.timed(producer, **who)
         window = {"target_after": data.AFTER, "targets": self.mix["targets"]}
-        for kind in data.PAIRED:
+        for kind in ("mesh", "parts"):
             self.timed(self.out.declare, kind, **data.RULES[kind], **window)
+        for kind in self.mix["fields"]:
+            rules = spanning.RULES[kind] | (window if kind in data.PAIRED else {})
+            self.timed(self.out.declare, kind, domain=spanning.DOMAIN, **rules)
+        if (board := self.board) and self.mix["calm"]:  # as in MPI_Init
+            board.show(self.job["slot"], self.place)
+            until(lambda: len(board.steps_beside(self.place)) >= spanning.ranks_of(self.mix), 60)
 
-    def put(self, kind: str, n: int, box: data.Box | None = None, **fields: object) -> None:
+    def put(
+        self,
+        kind: str,
+        n: int,
+        box: data.Box | None = None,
+        slab: spanning.Slab | None = None,
+        **fields: object,
+    ) -> None:
         asked = {"step": self.step, "kind": kind, "first": self.counts[kind], "n": n, "salt": self.salt}
         self.counts[kind] += n
+        if slab:
+            asked |= {"history": self.place.history, "slab": slab, "nudge": fields["nudge"]}
+            fields["origin"] = slab.first, 0
+        salt = asked.get("history", self.salt)
         self.record("putting", **asked)
         if box:
             fields |= {"origin": (box[0], 0), "box": box[0]}
         try:
-            if self.mix["interrupts"] and self.made and not self.job["library"] and random.random() < 0.02:
+            # Only a put that has surely counted tells the ranks' attempts apart.
+            may_interrupt = self.mix["interrupts"] and self.made and not (self.job["library"] or slab)
+            if may_interrupt and random.random() < 0.02:
                 signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 4e-4))
             with self.orders.inside("put", random.uniform(5e-5, 8e-4)):
                 receipt = self.timed(
-                    self.out.put, self.step, kind=kind, salt=self.salt, at=self.step / 2, **fields
+                    self.out.put, self.step, kind=kind, salt=salt, at=self.step / 2, **fields
                 )
         except KeyboardInterrupt:
             self.record("interrupted", inc=self.out.incarnation, **asked)
@@ -117,6 +150,9 @@ class Rank:
     def put_step(self, giant: bool = False) -> None:
         mix, salt, step = self.mix, self.salt, self.step
         self.counts.clear()
+        if self.board:
+            self.board.show(self.job["slot"], self.place)
+            self.put_fields()
         for part in range(1 + (mix["boxes"] and step % 3 == 0)):
             n = int(data.noise(salt, step, part)[0]) % 13 * (3 if self.job["slot"] == 0 else 1)
             self.put_rows(n + mix["burst"] * (not part))
@@ -135,6 +171,15 @@ class Rank:
             self.put("ghosted", len(data.corners(height, width)), u=u)
         if giant:
             self.put("giant", data.GIANT_SAMPLES, pad=data.giant(salt, step))
+
+    def put_fields(self) -> None:
+        (history, step), ranks = self.place, spanning.ranks_of(self.mix)
+        rank = self.job["number"] % ranks
+        nudge = int(rank == 1 and step % spanning.NUDGE_EVERY == 9 and not self.mix["calm"])
+        for kind, slab in product(self.mix["fields"], spanning.slabs(step, rank, ranks)):
+            u = data.field(kind, history, step, np.arange(*slab), np.arange(spanning.DOMAIN[1]))
+            u = np.asfortranarray(u) if (step + rank) % 2 else u
+            self.put(kind, len(spanning.owned(kind, step, slab)), slab=slab, u=u, ranks=ranks, nudge=nudge)
 
     def put_rows(self, n: int) -> None:
         index = self.counts["rows"] + np.arange(n)
@@ -165,6 +210,8 @@ class Rank:
     def compute(self) -> None:
         """Stands for the time between two steps, and meanwhile watches the receipts."""
         step_s = self.mix["step_s"]
+        if self.board and max(self.board.steps_beside(self.place), default=0) > self.step:
+            step_s /= 2  # to catch up
         end = (now() // step_s + 1) * step_s if self.mix["burst"] else now() + step_s
         while (left_s := end - now()) > 0 and signal.SIGTERM not in self.signals:
             time.sleep(min(left_s, 0.002 if self.orders.is_awaited("staged") else 0.1))
@@ -184,7 +231,9 @@ class Rank:
             if self.made == self.job["die_after"]:
                 self.record("dying")
                 os.kill(os.getpid(), signal.SIGKILL)
-            if finished := signal.SIGTERM in self.signals or self.made == steps or episodes == EPISODES:
+            is_told = signal.SIGTERM in self.signals
+            is_told = is_told and not (self.board and self.step < self.board.last_step(self.place))
+            if finished := is_told or self.made == steps or episodes == EPISODES:
                 self.timed(self.out.close)
             self.record("step", step=self.step, spent=self.spent)
             if finished:
@@ -196,7 +245,7 @@ class Rank:
             self.step += 1
             if signal.SIGHUP in self.signals:
                 if self.step > 1 and self.reached > 0:
-                    self.begin_at(0)
+                    self.go_back(0)
                     episodes += 1
                 continue
             if (racing := order.get("steps", racing) - 1) < 0:
@@ -204,7 +253,11 @@ class Rank:
             back = max(0, self.step - 2 - self.salt % 9)
             if signal.SIGUSR1 in self.signals and self.step > 2 and back < self.reached:
                 self.signals.remove(signal.SIGUSR1)
-                self.begin_at(back)
+                self.go_back(back)
+            elif self.board and self.step > self.furthest:
+                self.furthest = self.step
+                if self.step % spanning.REWIND_EVERY == 0 and not self.mix["calm"]:
+                    self.go_back(self.step - spanning.REWIND_BY)
 
 
 def main() -> None:

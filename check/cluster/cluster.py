@@ -212,7 +212,7 @@ class Cluster:
         step = max(0, self.seen.latest.get(role.name, {}).get("step", 0) - self.random.randrange(8))
         job = self._job(role) | {
             "number": role.job["slot"] + role.job["turn"] * len(self.ranks),
-            "step": 0 if self.mix["members"] else step,
+            "step": 0 if self.mix["members"] else role.job.pop("restart_at", step),
             "steps": self.mix["member_steps"] if self.has_successor(role) else None,
             "library": self._library if role.job["slot"] in self.mix["c_ranks"] else "",
             "die_after": role.job.pop("die_after", None),
@@ -244,6 +244,8 @@ class Cluster:
         if role.kind == "rank" and code == 0 and self.mix["members"]:
             role.job["turn"] += self.has_successor(role)
             role.due = now()
+            if self.mix["fields"]:  # a member's ranks need one HEADRACE_START, whatever befell earlier ones
+                role.lives = max(role.lives, 10 * role.job["turn"])
         elif code == 0 and (self.ending or not (role in self.services or role.returns)):
             role.due = None
         if self.ending and role.kind == "rank":

@@ -70,6 +70,11 @@ def process_of(life: str) -> str:
     return life.rstrip("+")
 
 
+def salt_of(put: Event) -> int:
+    """Samples that span ranks have one that all their ranks share."""
+    return int(put.get("history", put["salt"]))
+
+
 def samples_of(batch: Event) -> list[Sample]:
     return [tuple(sample[:5]) for sample in batch["samples"]]
 
@@ -226,7 +231,9 @@ class Evidence:
 
     @cached_property
     def _boxes(self) -> dict[Sample, Event]:
-        return {(*key[:4], str(put["box"])): put for key, put in self.puts.items()}
+        """A box that spans ranks may move, and need not offer a sample."""
+        puts = (put for put in self.events["put"] if put["n"] or "history" in put)
+        return {(put["rank"], put["inc"], put["step"], put["kind"], str(put["box"])): put for put in puts}
 
     def targets_of(self, put: Event) -> list[Event | None]:
         later = target_steps(put["step"], self.mix["targets"])

@@ -1,4 +1,4 @@
-"""Each sample's final fate is what happened to it. buffers.py judges `buffer_full` and `thinned`."""
+"""Each sample's final fate is what happened to it. buffers.py and spanning.py judge their own reasons."""
 
 from bisect import bisect
 from collections import Counter
@@ -9,6 +9,7 @@ from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
 from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
+from check.judge.spanning import OF_PIECES
 from check.records import Event
 
 FATAL_DEATHS = 3
@@ -113,7 +114,7 @@ class Causes:
         elif fate.reason in OF_TARGETS and put:
             true = key[3] in PAIRED and self._lacked_a_target(put, fate.reason)
             ev.check("D6", true, "{} is dropped as {}, which is not true of its targets", key, fate.reason)
-        elif fate.state == "dropped":
+        elif fate.state == "dropped" and fate.reason not in OF_PIECES:
             ev.check("D5", self._happened(key, put, fate.reason), "{} is {}, which did not happen", key, fate)
 
     def _near(self, put: Event, some: list[Outage]) -> list[Outage]:
@@ -158,7 +159,7 @@ class Causes:
             uncopied = any(p and not p["kept"] and (cramped or "run_ended" in p["dropped"]) for p in later)
             return uncopied or (None in later and (self.ev.mix["interrupts"] or cramped))
         if reason == "no_target":  # particles may be in any put of a step, so they need all of it
-            by_id = "match" in RULES[put["kind"]]
+            by_id = "match" in RULES.get(put["kind"], {})
             return any(not p or (by_id and (p["by"], p["inc"], p["step"]) in self.died_in) for p in later)
         return bool(self.ev.mix["held_out"])  # held_out.py asks more
 

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from check.clients.data import PAIRED, target_steps
-from check.judge.evidence import NEVER, Evidence, Sample, fresh_of
+from check.judge.evidence import NEVER, Evidence, Sample, fresh_of, salt_of
 from check.records import Event
 
 CRAMPED = {"deadline", "ring_full"}  # the reasons that only a rank can have
@@ -41,7 +41,7 @@ def _receipts(ev: Evidence) -> None:
         true = put["says"] == [put["step"], put["first"], put["n"], len(put["kept"]), counted]
         true &= listed == list(range(put["n"])) and put["rank"] == ev.rank_of[put["by"]]
         ev.check("D1", true, "a wrong receipt: {}", put)
-        if put["kind"] in (*PAIRED, "ghosted"):
+        if put["kind"] in (*PAIRED, "ghosted", "whole"):
             ev.check(
                 "D10",
                 not (put["kept"] and CRAMPED & set(counted)),
@@ -52,7 +52,7 @@ def _receipts(ev: Evidence) -> None:
 
 def _delivered(ev: Evidence, key: Sample, salt: int, member: int, chance: float) -> None:
     put = ev.put_of.get(key)
-    real = put["salt"] == salt if put else any(e["salt"] == salt for e in perhaps_put(ev, key))
+    real = salt_of(put) == salt if put else any(salt_of(e) == salt for e in perhaps_put(ev, key))
     ev.check("I1", real, "nobody put {} with these bytes", key)
     ev.check("D4", key not in ev.dropped_by_rank, "{} was dropped by its receipt, and reached a trainer", key)
     certain = ev.mix["calm"] and ev.mix["light"]
@@ -62,7 +62,7 @@ def _delivered(ev: Evidence, key: Sample, salt: int, member: int, chance: float)
     if put and key[3] in PAIRED:
         for step, target in zip(target_steps(key[2], ev.mix["targets"]), ev.targets_of(put), strict=True):
             there = target or any(
-                (e["salt"], e["step"], e["kind"]) == (salt, step, key[3]) for e in ev.unfinished
+                (salt_of(e), e["step"], e["kind"]) == (salt, step, key[3]) for e in ev.unfinished
             )
             ev.check("I3", there, "a trainer was given {}, whose target at {} was never put", key, step)
 

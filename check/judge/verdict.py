@@ -18,6 +18,7 @@ from check.judge import (
     remembering,
     samples,
     several,
+    spanning,
     tables,
     versions,
 )  # fmt: skip
@@ -33,6 +34,7 @@ PARTS = (
     ledger,
     open_ranges,
     reasons,
+    spanning,
     buffers,
     tables,
     held_out,

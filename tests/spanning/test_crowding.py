@@ -31,6 +31,17 @@ def test_waiting_in_line_for_a_lender_that_answers_takes_no_patience(steps_at_on
     assert play.finish() == {"sent": 299, "no_target": 1}
 
 
+def test_a_pause_drops_no_put_that_has_long_stood_in_line():
+    play = far_apart(Play(FIELD, ring_bytes=16 * MB, slots=4096), 0.05)
+    play.steps(range(300), 0.0)
+    play.nodes.run(2 * play.nodes.patience_s)
+    play.nodes.feeders[1].process.pause()
+    play.nodes.run(2.5)
+    play.nodes.feeders[1].process.resume()
+    play.nodes.run(60)
+    assert play.finish() == {"sent": 299, "no_target": 1}
+
+
 def test_puts_that_a_feeder_has_no_time_to_join_count_as_its_backlog():
     play = far_apart(Play(FIELD, ring_bytes=16 * MB, slots=4096), 0.05)
     play.steps(range(10), 0.3)

@@ -8,7 +8,6 @@ import logging
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
 
 from headrace.core.columns import Bytes, Indices
 from headrace.core.host import Host, Link, Receiver
@@ -19,7 +18,6 @@ from headrace.feeder.joiner import TilePatch
 
 BORROWER_LINKS = 16
 MOST_QUEUED = 32  # requests for one lender that answers, before no more puts are begun
-LATELY_S = 0.5  # within which it has answered, for that
 
 log = logging.getLogger(__name__)
 
@@ -55,7 +53,7 @@ class Borrower(Receiver):
         return any(
             len(call.requests) + len(self._waiting.get(call.address, ())) >= MOST_QUEUED
             for call in self._calls.values()
-            if self._answered_at.get(call.address, -inf) >= self._clock() - LATELY_S
+            if call.address in self._answered_at
         )
 
     def is_in_line(self, assembly: PutAssembly) -> bool:

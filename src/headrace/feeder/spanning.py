@@ -201,11 +201,12 @@ class Spanning:
         self._free()
         for assembly in list(self._gathering):
             may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
-            if may_come:
+            is_in_line = self._borrower.is_in_line(assembly)
+            if may_come or (is_in_line and assembly.rounds == 1):
                 assembly.heard_at = self._clock_s
-            elif self._clock_s > (until := assembly.heard_at + self._patience_s):
-                if assembly.asked_at > until or not self._borrower.is_in_line(assembly):
-                    self._refuse(assembly, Reason.PIECE_MISSING)
+            # A request that stands in line is waited for, if it was made in time.
+            elif (assembly.asked_at if is_in_line else self._clock_s) > assembly.heard_at + self._patience_s:
+                self._refuse(assembly, Reason.PIECE_MISSING)
         self._lacks_room = False  # rings may have shrunk
         self._borrower.hang_up(silent_since)
         self._tick_in(0)
@@ -350,7 +351,7 @@ class Spanning:
         # Owners that all began with the same lender would queue for its few links.
         for address in self._host.random.sample(list(by_address), len(by_address)):
             self._borrower.ask(address, PieceRequest(assembly, by_address[address], rows))
-        assembly.asked_at = self._clock_s
+        assembly.asked_at, assembly.rounds = self._clock_s, assembly.rounds + bool(by_address)
         assembly.ask_at = self._host.now() + LONGEST_PAUSE_S  # unless the last answer says otherwise
 
     def _lenders_of(self, loans: Loans) -> Lenders:
@@ -413,8 +414,8 @@ class Spanning:
 
 def _too_large(kind: str, needed: int, room: float) -> str:
     return (
-        f"A feeder needs {math.ceil(needed / MB):,} MB to join a put of the kind {kind!r}, and its node's rings "
-        f"leave it {int(room // MB):,} MB: raise simulation.memory_mb, or coarsen the kind."
+        f"A feeder needs {math.ceil(needed / MB):,} MB to join a put of the kind {kind!r}, and its node's "
+        f"rings leave it {int(room // MB):,} MB: raise simulation.memory_mb, or coarsen the kind."
     )
 
 
