@@ -52,6 +52,20 @@ All regions lose the same steps, and the ledger counts them as `ring_full`.
 **An older fault.** One more byte in an event batch moved the simulator's draws, and a test of stalled links then failed. Calls that came late had filled the leader's places,
 and the next one made it drop its feeder's working link. A parent now keeps the link on which a feeder still reports.
 
+## What a second tester found
+
+Twenty runs of real processes crossed such kinds with windows, held-out steps, a rewind, restarted ranks, a resume, an ensemble, an attached run, `max_age_s`, TLS, a stop, fields of 64 MB, and killed or paused ranks, feeders, stagers and keepers.
+No sample had a wrong byte. Under a tenfold overload the sum of `1 / chance` was 1,424 of 1,500, from 146 samples. 28 kinds of odd input were each taken, or refused with a sentence. Three things were wrong:
+
+- [Many small fields were given up while they stood in line](bugs/fields-given-up-in-line.md).
+- [Borrowed cells were not charged to the node's memory](bugs/borrowed-cells-beyond-memory.md).
+- A rank whose *first* box came 12 s late cost 13 of 40 fields (N141). Later in a run, 8 s cost nothing, since the rank is then known.
+  The census could wait while it has seen fewer ranks than the settings name. But a rank that is restarted alone, or one that never puts the kind, would then hold every ring for good, so that needs a second and longer patience. It was not built.
+
+**In the outside check** ranks fail, restart and go back one at a time, after which their boxes rightly join with no others. Making them one MPI job would have changed what every fault does.
+So they stay independent, which tests that two starts or attempts never mix, and `check/cluster/relaunch.py` starts them again together once a fault is over. They keep in step, and agree on their last step, through a small file.
+In the first seeds, every `piece_missing` had a box that was never put in its history. The few `piece_dropped` came as the keep rate jumped, since ranks then disagree about which steps to copy.
+
 ## Speed
 
 `python -m benchmarks span`, on four cores of a busy machine. [The performance page](../docs/performance.md#moving-samples) has the current figures.

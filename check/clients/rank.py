@@ -188,6 +188,7 @@ class Rank:
             "rows",
             n,
             None,
+            None,
             x=(x, np.asfortranarray(x), np.repeat(x, 2, 2)[:, :, ::2])[self.step % 3],
             tail=headrace.Ragged(
                 np.concatenate([np.zeros(0, np.int16), *tails]), np.cumsum([0, *map(len, tails)])

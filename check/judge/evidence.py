@@ -72,7 +72,7 @@ def process_of(life: str) -> str:
 
 def salt_of(put: Event) -> int:
     """Samples that span ranks have one that all their ranks share."""
-    return int(put.get("history", put["salt"]))
+    return int(put["history" if "history" in put else "salt"])
 
 
 def samples_of(batch: Event) -> list[Sample]:

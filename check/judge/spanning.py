@@ -1,11 +1,11 @@
 """A sample that spans ranks is dropped for its pieces only with a cause, and arrives only if they fit."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import pairwise
 
 from check.clients import fields
 from check.clients.data import PAIRED, target_steps
-from check.judge.evidence import UNKNOWN, Evidence
+from check.judge.evidence import Evidence
 from check.judge.outages import AFTERMATH_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
@@ -27,12 +27,6 @@ def judge(ev: Evidence) -> None:
     for key in ev.used.keys() | ev.scored:
         if key[3] in fields.RULES and (put := ev.put_of.get(key)):
             ev.check("I9", pieces.may_be_whole(put, key[4]), "{} arrived, but its boxes do not fit", key)
-    calm = [
-        ev.fates.get(key, UNKNOWN)
-        for key, put in ev.put_of.items()
-        if key[3] in fields.RULES and key not in ev.dropped_by_rank and pieces.is_untroubled(put)
-    ]
-    ev.figures["untroubled_fields"] = Counter(fate.reason or fate.state for fate in calm)
 
 
 class Pieces:
@@ -88,9 +82,6 @@ class Pieces:
             if not any(rows <= its for its in by_nudge.values()):
                 return False
         return True
-
-    def is_untroubled(self, put: Event) -> bool:
-        return not any(self.explain(put, reason) for reason in OF_PIECES)
 
     def _steps(self, put: Event) -> list[tuple[int, str, int]]:
         later = target_steps(put["step"], self.ev.mix["targets"]) if put["kind"] in PAIRED else []
