@@ -55,16 +55,20 @@ and the next one made it drop its feeder's working link. A parent now keeps the 
 ## What a second tester found
 
 Twenty runs of real processes crossed such kinds with windows, held-out steps, a rewind, restarted ranks, a resume, an ensemble, an attached run, `max_age_s`, TLS, a stop, fields of 64 MB, and killed or paused ranks, feeders, stagers and keepers.
-No sample had a wrong byte. Under a tenfold overload the sum of `1 / chance` was 1,424 of 1,500, from 146 samples. 28 kinds of odd input were each taken, or refused with a sentence. Three things were wrong:
+No sample had a wrong byte. Under a tenfold overload the sum of `1 / chance` was 1,424 of 1,500, from 146 samples. 28 kinds of odd input were each taken, or refused with a sentence. Four things were wrong:
 
 - [Many small fields were given up while they stood in line](bugs/fields-given-up-in-line.md).
 - [Borrowed cells were not charged to the node's memory](bugs/borrowed-cells-beyond-memory.md).
+- [An heir missed a target's step at which its rank had no box](bugs/heir-misses-a-target-with-no-box.md).
 - A rank whose *first* box came 12 s late cost 13 of 40 fields (N141). Later in a run, 8 s cost nothing, since the rank is then known.
   The census could wait while it has seen fewer ranks than the settings name. But a rank that is restarted alone, or one that never puts the kind, would then hold every ring for good, so that needs a second and longer patience. It was not built.
 
 **In the outside check** ranks fail, restart and go back one at a time, after which their boxes rightly join with no others. Making them one MPI job would have changed what every fault does.
 So they stay independent, which tests that two starts or attempts never mix, and `check/cluster/relaunch.py` starts them again together once a fault is over. They keep in step, and agree on their last step, through a small file.
-In the first seeds, every `piece_missing` had a box that was never put in its history. The few `piece_dropped` came as the keep rate jumped, since ranks then disagree about which steps to copy.
+In seeds 7 and 9, every `piece_missing` had a box that was never put in its history. The few `piece_dropped` came as the keep rate jumped, since ranks then disagree about which steps to copy.
+
+Seed 37 broke D17 and D5, on cores so crowded that ranks waited for one in 88% of their calls' time. A feeder with two ranks and three runs fell tens of seconds behind its rings.
+Each rewind begins a history in which that feeder is unknown until it has read so far, so the others gave their steps up: that is N141 again. Its own unjoined puts went as `lagged` (N142). The judge excuses neither.
 
 ## Speed
 

@@ -240,11 +240,10 @@ class Windows:
         unfinished = []
         for window in chain.windows:
             first, cut = window.first, window.first.recipe.cut
-            if not cut.domain:
-                if reason := _why_no_target(first, target.counterpart(first)):
-                    window.held.drop_unsent(reason)
-                    continue
-                first.add_target(target)
+            if not cut.domain and (reason := _why_no_target(first, target.counterpart(first))):
+                window.held.drop_unsent(reason)
+                continue
+            first.add_target(target)  # even one with no box, so that an heir finds that it was put
             if chain.target_step < first.put.step + cut.later_steps * cut.target_after:
                 unfinished.append(window)
             else:
