@@ -25,16 +25,27 @@ class Node:
     """A stager with far more samples than its one trainer will take."""
 
     def __init__(
-        self, size: int, max_bytes: int = 0, batch_s: float = 0.0, samples: int = 40_000, seed: int = 0
+        self,
+        size: int,
+        max_bytes: int = 0,
+        batch_s: float = 0.0,
+        samples: int = 40_000,
+        seed: int = 0,
+        sigma: float = 1.0,
     ) -> None:
         self.buffer = ReplayBuffer(Config(), Random(seed), lambda *_: pytest.fail("nothing is dropped"))
         assignment, host = filled(Assignment, batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(
-            supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False), speed=Speed()
+            supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False, like_s=0.0),
+            speed=Speed(),
         )
-        self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, samples).astype(LENGTH)
+        self.offered = (
+            np.random.default_rng(0)
+            .lognormal(np.log(MEAN_BYTES) - sigma**2 / 2, sigma, samples)
+            .astype(LENGTH)
+        )
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
             data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])
             self.buffer.add(
@@ -181,3 +192,12 @@ def test_a_replay_that_is_drawn_again_while_it_is_carried_over_is_made_up_for():
         draws = [draw for batch, _, _ in node.train(17)[1:] for draw in batch]
         excess.append(sum(len(draw.span) * (draw.fresh - 0.5) for draw in draws))
     assert np.mean(excess) == pytest.approx(0, abs=1.5)
+
+
+def test_a_batch_is_due_just_after_the_others_unless_it_is_alone_untimed_or_exact():
+    for batch_s, exact, within_s in (TARGET_S, False, 1.05 * TARGET_S), (0, False, 0), (TARGET_S, True, 0):
+        node = Node(64, batch_s=batch_s, samples=1600)
+        node.session.supply.exact = exact
+        assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == 0
+        node.train(5, lambda samples, nbytes: TARGET_S / 2)
+        assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == pytest.approx(within_s)

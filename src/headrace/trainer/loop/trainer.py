@@ -229,7 +229,7 @@ class Trainer:
         A sample that is larger than `max_bytes` comes alone. With ragged samples, give a generous `size` and
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
         a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
-        first in the next batch, so large samples are used as often as small ones.
+        in a later batch, so large samples are used as often as small ones.
 
         With `exact`, every batch has `size` samples, so a compiled model is compiled once. None is then cut
         for a slow trainer. A batch that cannot be filled otherwise repeats some of its samples, as replays.
@@ -262,8 +262,9 @@ class Trainer:
         Args:
             loss_of: Returns the mean loss of a part, which is a `Batch`. A GradScaler is applied for you.
             size: The samples in a part, unless the batch has fewer.
-            seconds: Stop after about this long, so that trainers finish together however their speeds vary.
-                The last parts may then have as few as a quarter of `size`, unless the batches are `exact`.
+            seconds: Stop after about this long. By default it stops once the other trainers would have to
+                wait, unless the batches are `exact`. With `math.inf` it never stops early. The last parts may
+                have as few as a quarter of `size`, again unless the batches are `exact`.
         """
         if self._accumulator is None:
             raise HeadraceError("A team cannot use accumulate: call trainer.backward on each part's loss.")
