@@ -1,11 +1,13 @@
 """What a stager measures about its trainers, for people."""
 
 from collections import defaultdict
+from heapq import nsmallest
 from math import exp
 
 from headrace.core.monitoring.metrics import (
     ACTIVITIES,
     MOST_FAILED_CARDS,
+    MOST_NAMED,
     Activity,
     StagerMetrics,
     TrainerMetrics,
@@ -14,8 +16,7 @@ from headrace.core.monitoring.metrics import (
 from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples.batching import Batcher
-from headrace.stager.samples.gate import Gate
-from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.view import View
 
 LEAST_EVERY_S = 0.5
@@ -32,9 +33,9 @@ OWN_TIME_S, OWN_TIME_BATCHES = 10.0, 4  # a trainer's own shares of time forget 
 class MetricsSampler:
     """Looks at the trainers on each tick. Their time is sampled, so that no code runs for it in a round."""
 
-    def __init__(self, view: View, buffer: ReplayBuffer, gate: Gate, batcher: Batcher) -> None:
-        self._batcher = batcher
-        self._view, self._buffer, self._gate = view, buffer, gate
+    def __init__(self, view: View, shuffler: Shuffler, batcher: Batcher) -> None:
+        self._batcher, self._spoilt = batcher, shuffler.eval_buffer.spoilt
+        self._view, self._buffer, self._gate = view, shuffler.buffer, shuffler.gate
         self._glanced_at = self._due_at = view.clock()
         self._spent_s: defaultdict[Activity, float] = defaultdict(float)
         self._starved: dict[TrainerSession, float] = {}  # the share of recent glances
@@ -102,6 +103,7 @@ class MetricsSampler:
             view.budget.unseen_bytes / MB,
             view.budget.reservoir_bytes / MB,
             tuple(view.host.failed_cards()[:MOST_FAILED_CARDS]),
+            tuple(nsmallest(MOST_NAMED, ((step, *source) for source, step in self._spoilt.guilty.items()))),
         )
         self._spent_s.clear()
         self._unseen = self._gate.oldest_s = 0.0

@@ -98,9 +98,7 @@ class Stager(Receiver):
         self._followers = FollowerLinks(view, self.trainers, self._donor.machine, self._shuffler.eval_buffer)
         self._joiner = JoinerLinks(view, self._log, self.trainers, self._donor)
         self._updates: UpdateLinks = UpdateLinks(view, self._log, self.trainers, self._joiner.machine)
-        self._sampler = MetricsSampler(
-            view, self._shuffler.buffer, self._shuffler.gate, self.trainers.server.batcher
-        )
+        self._sampler = MetricsSampler(view, self._shuffler, self.trainers.server.batcher)
         self._intake = IntakeMeter()
         self._idle_memory = IdleMemory(view)
         self._statuses = 0
@@ -167,6 +165,7 @@ class Stager(Receiver):
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
             is_empty = self._shuffler.close()
+            self._shuffler.eval_buffer.spoilt.sweep(self._shuffler.buffer.reservoir)
             self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
             is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))

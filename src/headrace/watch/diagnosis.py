@@ -234,7 +234,23 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
             yield Finding("stalled", "Stalled", f"{still}, though there are samples", advice)
 
 
+def _puts_nan(run: Situation) -> Finding | None:
+    """The ranks whose samples have failed a trial, from the one that was first."""
+    named = sorted(put for node in run.current.nodes.values() for put in node.metrics.non_finite)
+    if not (named and run.count(f"dropped/{Reason.NON_FINITE}")):
+        return None
+    (step, rank, kind), ranks = named[0], list(dict.fromkeys(f"rank {rank}" for _, rank, _ in named))
+    what = f"{few(ranks)} put{'s' * (len(ranks) == 1)} NaN or infinity"
+    evidence = (
+        f"gradients are refused for samples that hold it, such as rank {rank}'s of {kind!r} at step {step:,}"
+        ", so those are dropped"
+    )
+    return Finding("non_finite", what, evidence, "see that rank's log, or mask such values in the script")
+
+
 def _refused(run: Situation) -> Finding | None:
+    if found := _puts_nan(run):
+        return found
     if run.dropped(Reason.NON_FINITE) > NOTICEABLE / 10:
         evidence = f"{plural(run.count('dropped/non_finite'), 'sample')} in gradients too large or not finite"
         advice = "lower the learning rate, or look for NaN in what the ranks put"

@@ -46,6 +46,8 @@ TrainerState = Literal["training", "waiting", "catching_up", "slow", "silent"]
 Activity = Literal["computing", "exchanging", "starved", "replaying", "between"]
 ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 MOST_FAILED_CARDS = 4
+MOST_NAMED = 4  # puts, by one stager
+NamedPuts = Annotated[tuple[tuple[int, Int31, str], ...], Meta(max_length=MOST_NAMED)]  # step, rank and kind
 
 
 LONGEST_PLACE, MOST_PLACES = 96, 64
@@ -77,6 +79,7 @@ class StagerMetrics(Struct, array_like=True):
     unseen_mb: Amount = 0.0  # the sizes of the two buffers
     reservoir_mb: Amount = 0.0
     failed_cards: Annotated[tuple[Name, ...], Meta(max_length=MOST_FAILED_CARDS)] = ()  # as in Host
+    non_finite: NamedPuts = ()  # the first of each guilty source: see stager/samples/non_finite.py
 
 
 # The history.

@@ -18,6 +18,7 @@ from headrace.stager.samples.blocks import Draw, count_of, fits, without
 from headrace.stager.samples.packing import TOLERANCE, Mould, Packer
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
+from headrace.stager.samples.trials import keep_tainted_apart
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -100,6 +101,8 @@ class Batcher:
         draws = self._keep_apart(
             self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws
         )
+        if buffer.strikes.has_suspects:
+            draws = keep_tainted_apart(buffer, draws)
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._mean_bytes()
 

@@ -44,6 +44,7 @@ class StoredBlock:
     worth: float = 0.0
     load: float = 0.0
     deaths: tuple[Death, ...] = ()
+    refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""

@@ -18,6 +18,7 @@ import logging
 import math
 from dataclasses import dataclass, field
 from functools import reduce
+from itertools import compress
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from msgspec.structs import replace
 from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
+from headrace.core.monitoring.measures import Means
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.core.stored.eras import Portion, gathered, united
 from headrace.core.stored.records import Evaluated, HeldOut
@@ -33,7 +35,9 @@ from headrace.stager.samples import deaths
 from headrace.stager.samples.batching import longest_start, most_for_a_team, split
 from headrace.stager.samples.blocks import Draw, StoredBlock, count_of, lay_out
 from headrace.stager.samples.held_out import HeldOutReservoir
+from headrace.stager.samples.non_finite import Strikes
 from headrace.stager.samples.panels import Panel, Panels
+from headrace.stager.samples.spoilt_scores import SpoiltScores
 from headrace.stager.view import View
 
 LEAST_SCORED = 16  # samples, by all trainers together: see journal/comparing-checkpoints.md
@@ -56,6 +60,7 @@ class _Lent:
     again: list[list[Draw]] = field(default_factory=list)  # the panel's batches, which come after those
     to_keep: int = 0  # so many of the first batches are to be the panel from now on
     panel_size: int = 0  # see Panels.next_size
+    is_sorted: bool = False  # its tainted samples are in batches of their own: see spoilt_scores.py
 
     @property
     def draws(self) -> list[Draw]:
@@ -67,10 +72,11 @@ class _Lent:
 
 
 class EvalBuffer:
-    def __init__(self, view: View) -> None:
+    def __init__(self, view: View, strikes: Strikes | None = None) -> None:
         self._view, self._holdout = view, Holdout(view.config)
         self.reservoir = HeldOutReservoir(view.budget.held_out_bytes, view.host.random)
         self._panels = Panels(view, self.reservoir)
+        self.spoilt = SpoiltScores(self.reservoir, strikes or Strikes())
         self._lent: WeakKeyDictionary[TrainerSession, _Lent] = WeakKeyDictionary()
         self._has_warned_of_room = False
         self._has_suspects = False
@@ -162,8 +168,8 @@ class EvalBuffer:
             if lent.is_trial:
                 (draw,) = lent.draws
                 draw.block.deaths = deaths.without(draw.block.deaths, draw.lo, draw.hi)
-            else:
-                self._scores.append(self._score(session, lent, message))
+            elif results := self._sound_results(lent, message):
+                self._scores.append(self._score(session, lent, replace(message, results=results)))
                 self._write_scores()
         if view.closing:
             return None
@@ -187,7 +193,9 @@ class EvalBuffer:
         batches, places = self._draw_for(session, size, max(least, panel_size * max(size, least)))
         if not batches:
             return None
-        lent = _Lent(version, batches, places, panel, panel_size=panel_size)
+        if is_sorted := self.spoilt.keeps_apart:
+            batches = self.spoilt.apart(batches)
+        lent = _Lent(version, batches, places, panel, panel_size=panel_size, is_sorted=is_sorted)
         if panel:
             lent.again = self._in_batches(session, panel.draws, size, count_of(panel.draws))
         if panel_size:  # a loss is known only for a whole batch, so one must end where the panel's room does
@@ -230,6 +238,14 @@ class EvalBuffer:
             batches.append(batch)
             least -= count_of(batch)
         return batches
+
+    def _sound_results(self, lent: _Lent, message: EvalLoss) -> list[tuple[float, Means]]:
+        """Takes the batches that their samples have spoilt out of `lent`. Empty if that leaves no score."""
+        drawn, samples = len(lent.batches), count_of(lent.draws)
+        sound = self.spoilt.sound(lent.batches, [loss for loss, _ in message.results[:drawn]], lent.is_sorted)
+        lent.batches, lent.to_keep = list(compress(lent.batches, sound)), sum(sound[: lent.to_keep])
+        lent.places = round(lent.places * count_of(lent.draws) / samples)
+        return [*compress(message.results, sound), *message.results[drawn:]] if any(sound) else []
 
     def _score(self, session: TrainerSession, lent: _Lent, message: EvalLoss) -> Evaluated:
         """A draw that is short for its rare shape counts as much as a whole one."""
@@ -318,7 +334,8 @@ class EvalBuffer:
     def draw_for_follower(self, size: int, most_bytes: float) -> list[Draw]:
         """It has at least one sample, if there is any."""
         fitting = most_bytes * self.reservoir.samples / max(1, self.reservoir.nbytes)
-        return _first_bytes(_unsuspected(self.draw(min(size, math.ceil(2 * fitting)))[0]), most_bytes)
+        draws = _unsuspected(self.draw(min(size, math.ceil(2 * fitting)))[0])
+        return _first_bytes(self.spoilt.less_the_guilty(draws), most_bytes)
 
 
 def _first_bytes(draws: list[Draw], most_bytes: float) -> list[Draw]:

@@ -16,6 +16,7 @@ from headrace.core.stored.eras import Use
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of
+from headrace.stager.samples.non_finite import Strikes
 from headrace.stager.samples.replay_mix import ReplayMix
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
@@ -32,6 +33,7 @@ class ReplayBuffer(UnseenBuffer):
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
         self._mix = ReplayMix(self.reservoir, self.undone, (self.queue, self._arrears), random)
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
+        self.strikes = Strikes()
         self.used = 0  # fresh samples, ever
         self.used_bytes = 0.0  # and their bytes. Of a shortlist's, which are fresh by fits, their due share.
 
@@ -89,7 +91,7 @@ class ReplayBuffer(UnseenBuffer):
         replays = min(size, due)
         if replays == size > self.seen:  # a batch with nothing fresh must at least be whole
             replays -= 1
-        draws = self._draw_fresh(size - replays, schemas)
+        draws = self.draw_fresh(size - replays, schemas)
         if (fresh := count_of(draws)) < size - replays:
             replays = (
                 size - fresh
@@ -99,7 +101,7 @@ class ReplayBuffer(UnseenBuffer):
         draws += self._mix.draw(replays, size, schemas)
         replayed = count_of(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
-        draws += self._draw_fresh(max(0, min(2, size) - count_of(draws)), schemas)
+        draws += self.draw_fresh(max(0, min(2, size) - count_of(draws)), schemas)
         if (
             count_of(draws) == replayed == 1 < size
             and not draws[0].is_redone
@@ -116,12 +118,13 @@ class ReplayBuffer(UnseenBuffer):
     def top_up(self, draws: list[Draw], size: int) -> list[Draw]:
         """Makes a batch up to this size with other samples of its shapes, as far as there are any."""
         schemas = dict(draw.block.shape for draw in reversed(draws))  # the first of each kind decides
-        while more := self._draw_fresh(max(0, size - count_of(draws)), schemas):
+        while more := self.draw_fresh(max(0, size - count_of(draws)), schemas):
             draws = draws + more
         return self._mix.top_up(draws, size, schemas)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
+        self.strikes.note_applied(draws)
         for draw in self._settle(draws) + [draw for draw in draws if draw.is_redone]:
             block, count = draw.block, draw.hi - draw.lo
             if self._config.training.replay_share:
@@ -178,6 +181,9 @@ class ReplayBuffer(UnseenBuffer):
         for draw in draws:
             if draw.is_redone:
                 self.undone.set_aside(draw)
+        if reason is Reason.NON_FINITE:
+            draws, again = self.strikes.note_refusal([draw for draw in draws if draw.fresh])
+            self.give_back(again)
         for draw in self._settle(draws):
             self._drop(draw, reason)
 

@@ -211,7 +211,7 @@ class Shuffler:
     def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
         self._view, self._on_samples = view, on_samples
         self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
-        self.eval_buffer = EvalBuffer(view)
+        self.eval_buffer = EvalBuffer(view, self.buffer.strikes)
         self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise

@@ -293,7 +293,7 @@ class UnseenBuffer:
         self._queue_of(block).remove(block)
         return draws
 
-    def _draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+    def draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         owed = rounded(self._random, wanted * self.arrears_share) if self._arrears else 0
         draws = self._arrears.draw(owed, schemas)
         for queue in self.queue, self._arrears:

@@ -1,0 +1,116 @@
+"""Samples that hold NaN or infinity, and whether those are what gets gradients refused.
+
+Such a sample is *tainted*, which says nothing yet: an ocean model puts NaN for land, and its script masks it.
+So no sample is looked at until a gradient is refused or a score is not finite, and none is dropped untried.
+
+A *source* is a rank and a kind. A refusal is a *strike* against each source that had tainted samples in the
+batch. Those are dropped, and the others are served again. After two strikes a source's tainted samples get a
+*trial*: a batch with no other fresh samples. If that is refused too, the source is *guilty*, and its tainted
+samples wait until they fill most of a batch, so that few gradients are wasted on them. A gradient that is
+applied, with tainted samples in it, clears their sources.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.core.columns import LENGTH, Array, Columns, parse_schema
+from headrace.core.messages.samples import Death
+from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import Draw, StoredBlock
+
+Source = tuple[int, str]
+SUSPECT, GUILTY = 2, 3  # strikes
+MOST_REFUSALS = 3  # of an untainted sample, which may be the trouble all the same
+
+
+def source_of(block: StoredBlock) -> Source:
+    return block.span.put.rank, block.span.put.kind
+
+
+def taints(columns: Columns, lo: int, hi: int) -> NDArray[np.bool_]:
+    """For each of these samples, whether it is tainted."""
+    fields, pieces, found = parse_schema(columns.schema), columns.cut(lo, hi), np.zeros(hi - lo, bool)
+    lengths = iter(pieces)  # those of the ragged fields come first
+    for field, piece in zip(fields, pieces[len(pieces) - len(fields) :], strict=True):
+        rows = next(lengths).view(LENGTH) if field.ragged else None
+        for values in _floats(piece.view(field.dtype)) if len(piece) else ():
+            bad = ~np.isfinite(values).reshape(len(piece) // field.item_bytes, -1).all(axis=1)
+            found[bad if rows is None else rows.cumsum().searchsorted(bad.nonzero()[0], "right")] = True
+    return found
+
+
+def _floats(values: Array) -> Iterator[Array]:
+    for name in values.dtype.names or ():
+        yield from _floats(values[name])
+    if values.dtype.kind in "fc" and values.size:
+        yield values
+
+
+def sort_out(draws: list[Draw]) -> tuple[list[Draw], dict[Source, list[Draw]]]:
+    """The untainted samples, and the tainted ones by their sources."""
+    clean: list[Draw] = []
+    tainted: defaultdict[Source, list[Draw]] = defaultdict(list)
+    for draw in draws:
+        found = taints(draw.block.columns, draw.lo, draw.hi)
+        starts: list[Any] = [0, *(np.flatnonzero(np.diff(found)) + 1).tolist()]
+        for start, stop in zip(starts, [*starts[1:], len(found)], strict=True):
+            piece = replace(draw, lo=draw.lo + start, hi=draw.lo + stop)
+            (tainted[source_of(draw.block)] if found[start] else clean).append(piece)
+    return clean, dict(tainted)
+
+
+class Strikes:
+    def __init__(self) -> None:
+        self._counts: dict[Source, int] = {}  # since its tainted samples were last in an applied gradient
+        self.guilty: dict[Source, int] = {}  # with the first step that was refused in a trial
+        self._refusals = 0
+
+    @property
+    def has_suspects(self) -> bool:
+        """Whether any source's tainted samples are kept apart."""
+        return any(count >= SUSPECT for count in self._counts.values())
+
+    def note_refusal(self, fresh: list[Draw]) -> tuple[list[Draw], list[Draw]]:
+        """Takes a refused batch's fresh samples. Returns those to drop, and those to serve again."""
+        clean, tainted = sort_out(fresh)
+        if not tainted:
+            return fresh, []
+        for source, draws in tainted.items():
+            count = self._counts.get(source, 0)
+            if count >= SUSPECT and len(tainted) == 1:
+                self.guilty.setdefault(source, min(draw.block.span.put.step for draw in draws))
+            self._counts[source] = GUILTY if source in self.guilty else min(count + 1, SUSPECT)
+        self._refusals += 1
+        dropped, again = [draw for draws in tainted.values() for draw in draws], list[Draw]()
+        for draw in clean:
+            block = draw.block
+            block.refusals = deaths.noted(block.refusals, Death(draw.lo, draw.hi, self._refusals))
+            for lo, hi, count in deaths.counts(block.refusals, draw.lo, draw.hi):
+                (again if count < MOST_REFUSALS else dropped).append(replace(draw, lo=lo, hi=hi))
+        return dropped, again
+
+    def note_applied(self, draws: list[Draw]) -> None:
+        if self._counts:
+            struck = [draw for draw in draws if draw.fresh and source_of(draw.block) in self._counts]
+            for source in sort_out(struck)[1]:
+                del self._counts[source]
+                self.guilty.pop(source, None)
+
+    def set_apart(self, draws: list[Draw]) -> tuple[list[Draw], dict[Source | None, list[Draw]]]:
+        """The samples for an ordinary batch, and those for each trial. The guilty share one, under None."""
+        usual: list[Draw] = []
+        trials: defaultdict[Source | None, list[Draw]] = defaultdict(list)
+        for draw in draws:
+            if not draw.fresh or self._counts.get(source := source_of(draw.block), 0) < SUSPECT:
+                usual.append(draw)
+                continue
+            clean, tainted = sort_out([draw])
+            usual += clean
+            if tainted:
+                trials[None if source in self.guilty else source] += tainted[source]
+        return usual, dict(trials)

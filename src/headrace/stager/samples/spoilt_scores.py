@@ -1,0 +1,91 @@
+"""Keeps held-out samples whose NaN the script does not mask (non_finite.py) out of scores and of saves.
+
+A score that is not finite, of a batch with tainted samples, may be the fault of those or of the weights. It
+is not recorded, and from then on each source's tainted samples are evaluated as a batch of their own. If only
+such batches fail, the score is that of the others, and the samples are let go.
+"""
+
+import math
+
+from headrace.stager.samples.blocks import Draw, StoredBlock, without
+from headrace.stager.samples.non_finite import Source, Strikes, sort_out, source_of
+from headrace.stager.samples.reservoir import Reservoir
+
+
+class SpoiltScores:
+    def __init__(self, held_out: Reservoir, strikes: Strikes) -> None:
+        self._held_out, self._strikes = held_out, strikes
+        self._is_wary = False  # a score has failed with tainted samples, and none with any has passed since
+        self._spoilers: dict[Source, int] = {}  # as `Strikes.guilty`, but found by a score
+        self._has_swept = False
+
+    @property
+    def guilty(self) -> dict[Source, int]:
+        """By a gradient or by a score."""
+        return self._spoilers | self._strikes.guilty
+
+    @property
+    def keeps_apart(self) -> bool:
+        return bool(self._is_wary or self._spoilers or self._strikes.has_suspects)
+
+    def apart(self, batches: list[list[Draw]]) -> list[list[Draw]]:
+        """The same samples, with each source's tainted ones in batches of their own."""
+        return [part for clean, bad in map(sort_out, batches) for part in (clean, *bad.values()) if part]
+
+    def sound(self, batches: list[list[Draw]], losses: list[float], were_apart: bool) -> list[bool]:
+        """Which batches count in the score. None does, if it cannot be told what has spoilt it."""
+        passed = [math.isfinite(loss) for loss in losses]
+        if all(passed) and not were_apart:
+            return passed
+        tainted = [sort_out(batch)[1] for batch in batches]
+        failed = [each for each, has_passed in zip(tainted, passed, strict=True) if not has_passed]
+        if not all(failed):  # the weights are at fault
+            return [True] * len(batches)
+        if not were_apart:
+            self._is_wary = True
+            return [False] * len(batches)
+        if not any(passed):
+            return [not all(each.keys() <= self.guilty.keys() for each in failed)] * len(batches)
+        for each, has_passed in zip(tainted, passed, strict=True):
+            for source in each if has_passed else ():
+                self._is_wary = False
+                self._spoilers.pop(source, None)
+        for source, draws in (item for each in failed for item in each.items()):
+            self._spoilers.setdefault(source, min(draw.block.span.put.step for draw in draws))
+            self._let_go(draws)
+        return passed
+
+    def less_the_guilty(self, draws: list[Draw]) -> list[Draw]:
+        """For a follower, whose scores no stager sees."""
+        guilty = self.guilty
+        tainted = sort_out([draw for draw in draws if source_of(draw.block) in guilty])[1]
+        return without(draws, [draw for each in tainted.values() for draw in each])
+
+    def sweep(self, replays: Reservoir) -> None:
+        """Before a save, lets go of the guilty sources' tainted samples that no evaluation has come upon.
+
+        Those stay that are no later than a tainted sample which was trained on: the script masked it then.
+        """
+        guilty, self._has_swept = () if self._has_swept else self.guilty, True
+        for source in guilty:
+            used = sorted(self._of(replays, source), key=lambda draw: -draw.block.span.put.step)
+            masked = next((draw.block.span.put.step for draw in used if sort_out([draw])[1]), -math.inf)
+            later = [draw for draw in self._of(self._held_out, source) if draw.block.span.put.step > masked]
+            self._let_go(sort_out(later)[1].get(source, []))
+
+    @staticmethod
+    def _of(reservoir: Reservoir, source: Source) -> list[Draw]:
+        blocks = (block for block in reservoir.blocks if source_of(block) == source)
+        return [Draw(block, lo, hi, False) for block in blocks for lo, hi in block.seen]
+
+    def _let_go(self, draws: list[Draw]) -> None:
+        by_block: dict[StoredBlock, list[Draw]] = {}
+        for draw in draws:
+            by_block.setdefault(draw.block, []).append(draw)
+        for block, gone in by_block.items():
+            if block in self._held_out:
+                self._held_out.remove(block)
+                left = without([Draw(block, lo, hi, False) for lo, hi in block.seen], gone)
+                block.seen = [(draw.lo, draw.hi) for draw in left]
+                if left:
+                    self._held_out.add(block)
