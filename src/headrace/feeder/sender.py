@@ -163,7 +163,7 @@ class Sender(Receiver):
             outgoing.put.answered(outgoing, lane.stager, taken=True)
             self._failures.pop(lane.stager, None)
         lane.heard_at, lane.credit, lane.most_bytes = now, message.credit, message.most_bytes
-        if lane.retired or (message.crowded and now - lane.up_at > CROWDED_TURN_S):
+        if lane.retired or not lane.credit or (message.crowded and now - lane.up_at > CROWDED_TURN_S):
             self._retire(lane)
         self.wake()
 

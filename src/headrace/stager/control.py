@@ -258,6 +258,11 @@ class Uplink(Receiver):
         self._searches_from = view.clock()
         self._keeper = view.host.random.randrange(len(view.config.run.keepers))
 
+    @property
+    def is_in_touch(self) -> bool:
+        """Whether any link is up by which assignments can come."""
+        return bool(self._layouts) or not all(relay.closed for relay in self._relays)
+
     def accept_keeper(self, link: Link) -> None:
         relay: GroupRelay = GroupRelay(
             self._view, link, lambda assignment, layout: self._obey(relay, assignment, layout)

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 import sys
 import threading
 from collections.abc import Callable
@@ -67,7 +68,10 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
 
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
+    world.loop.on_term = partial(stager.leave, partial(end, False))
     world.run()
+    if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
+        raise SystemExit(128 + signal.SIGTERM)
     return endings[0]
 
 

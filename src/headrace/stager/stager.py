@@ -29,6 +29,7 @@ from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, want
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
+from headrace.stager.farewell import Farewell
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
 from headrace.stager.past.carry_over import CarryOver
@@ -101,6 +102,7 @@ class Stager(Receiver):
         self._sampler = MetricsSampler(view, self._shuffler, self.trainers.server.batcher)
         self._intake = IntakeMeter()
         self._idle_memory = IdleMemory(view)
+        self._farewell: Farewell | None = None
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
         self._events_due_at = 0.0
@@ -247,7 +249,9 @@ class Stager(Receiver):
         self._followers.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
-            self._shuffler.tick(idle=not self.trainers.active(), pause_s=self._intake.pauses.usual_s)
+            self._shuffler.tick(
+                idle=view.is_leaving or not self.trainers.active(), pause_s=self._intake.pauses.usual_s
+            )
         waiting_bytes = self.trainers.server.waiting_bytes(active := self.trainers.active())
         self._intake.tick(view.clock(), len(active), buffer.used_bytes, waiting_bytes)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
@@ -258,6 +262,7 @@ class Stager(Receiver):
         if view.clock() >= self._events_due_at:
             self._events_due_at = view.clock() + max(EVENTS_EVERY_S, len(view.members) / EVENT_BATCHES_PER_S)
             self._uplink.send_event_batches(self._sampler.read())
+        self._leave_if_ready()
 
     def _warm(self, has_shrunk: bool) -> None:
         """Touch memory before it is needed, or page faults would slow a run's first rounds several times.
@@ -397,12 +402,24 @@ class Stager(Receiver):
                 intake=self._intake.rate,
                 pause_s=self._intake.pauses.usual_s,
                 demand_weight=demand_weight(
-                    sum(session.supply.scale for session in active), max(0.0, 1 - fill)
+                    sum(session.supply.scale for session in active),
+                    0.0 if view.is_leaving else max(0.0, 1 - fill),
                 ),
+                is_leaving=view.is_leaving,
             ),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.catch_up.lacks)
+
+    def leave(self, on_ready: Callable[[], None]) -> None:
+        """Hands on what it holds. Then `on_ready` is to end the process."""
+        self._on_ready = on_ready
+        self._farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver)
+        self._leave_if_ready()
+
+    def _leave_if_ready(self) -> None:
+        if self._farewell and self._farewell.is_over(self._uplink.is_in_touch):
+            self._on_ready()
 
     def end_at_close(self) -> None:
         self._end(expelled=False)

@@ -58,6 +58,7 @@ class View:
         self.slices_from = Arrivals(self.clock, 3 * TICK_S)
         self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
         self.load = LinkLoad()
+        self.is_leaving = False  # see farewell.py
         self.steps_down = 0  # see SumStatus
         self.event_buffer = EventBuffer(me)
         self._node_bytes, self._models = node_bytes, Models()
@@ -116,6 +117,10 @@ class View:
     @property
     def uses_threads(self) -> bool:
         return self.routes is not None and needs_threads(self.routes)
+
+    def begin_leaving(self) -> None:
+        self.is_leaving = True
+        self.changed()
 
     def make_room_for(self, models: Models) -> str:
         """Shrink the buffers' budget so that these replicas fit. Returns why they cannot, if they cannot.

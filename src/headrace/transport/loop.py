@@ -32,6 +32,7 @@ class Loop:
         self._failure: BaseException | None = None
         self._stopping = False
         self.between_callbacks: Action | None = None  # for what cannot wait until a long turn has ended
+        self.on_term: Action | None = None  # is run at the next SIGTERM, in place of an exit
 
     def after(self, delay_s: float, action: Action) -> None:
         if delay_s > 0:
@@ -133,6 +134,9 @@ class Loop:
     def _on_signal(self, number: int, _frame: Any) -> None:
         if number == signal.SIGTERM and NOTICE_VARIABLE in os.environ:
             return
+        if number == signal.SIGTERM and (action := self.on_term):
+            self.on_term = None
+            return self.post(action)
         self._failure = self._failure or SystemExit(128 + number)
         self._uv.call_soon_threadsafe(self._uv.stop)
 

@@ -16,7 +16,7 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
-from headrace.core.messages.past import PastBlock, PastSent, WantPast
+from headrace.core.messages.past import Bequest, PastBlock, PastSent, WantPast
 from headrace.core.messages.relay import (
     Farewell,
     FeederJoin,
@@ -126,6 +126,7 @@ __all__ = [
     "AvoidCard",
     "BatchRef",
     "Begin",
+    "Bequest",
     "Block",
     "Bye",
     "Cargo",

@@ -35,6 +35,12 @@ class WantPast(Message):
     restore: tuple[int, int]  # as in Assignment
 
 
+class Bequest(Message):
+    """From a stager that is about to end. Its reservoirs follow, as if they had been asked for."""
+
+    restore: tuple[int, int]  # as in WantPast
+
+
 class PastBlock(Cargo):
     label: Label
     schema: bytes

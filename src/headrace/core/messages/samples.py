@@ -73,6 +73,7 @@ class Taken(Message):
 
     blocks: int
     window: Natural = 0  # bytes of buffer that a stager may fill with the samples that it hands over
-    credit: Natural = 1 << 30  # no further block is sent while this many bytes are unanswered
+    # No further block is sent while this many bytes are unanswered. At 0, the sender hangs up once none is.
+    credit: Natural = 1 << 30
     crowded: bool = False  # feeders hold all of the stager's places, so others may be waiting for one
     most_bytes: Natural = 0  # of a block, for the sake of staging.memory_mb; 0 for any size

@@ -153,6 +153,7 @@ class SampleStatus(Struct, array_like=True, gc=False):
     arrears_share: Amount = 0.0  # of that intake: see stager/samples/arrears.py
     pause_s: Amount = 0.0  # that its trainers make again and again
     passing: Natural = 0  # of `unseen`, in a drain: sent to another stager, which has yet to answer
+    is_leaving: bool = False  # see stager/farewell.py
 
 
 class Status(Message):
@@ -168,6 +169,10 @@ class Status(Message):
     catch_up: CatchUpStatus
     samples: SampleStatus
     sent_at: float = 0.0  # on its node's clock
+
+    @property
+    def uses_samples(self) -> bool:
+        return self.node.active > 0 and not self.samples.is_leaving
 
     @property
     def needs_help(self) -> bool:

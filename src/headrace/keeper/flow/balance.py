@@ -37,7 +37,7 @@ class Stocks:
     """The consumers' intakes and waits, once half of those with samples have measured their intake."""
 
     def __init__(self, statuses: dict[int, Status]) -> None:
-        consumers = {stager: status for stager, status in statuses.items() if status.node.active}
+        consumers = {stager: status for stager, status in statuses.items() if status.uses_samples}
         measured = [
             status.samples.intake / status.node.active
             for status in consumers.values()
@@ -84,8 +84,8 @@ def demand_weights(
         if stager in statuses:
             lead = min(MOST_LEAD, max(LEAST_LEAD, (stocks.waits_s[stager] - stocks.mean_wait_s) / even_in_s))
             wanted[stager] = demand_weight(intake / usual * exp(-lead), free[stager])
-    consumers = [stager for stager, status in statuses.items() if status.node.active]
-    spare = [stager for stager, status in statuses.items() if not status.node.active]
+    consumers = [stager for stager, status in statuses.items() if status.uses_samples]
+    spare = [s for s, status in statuses.items() if not (status.node.active or status.samples.is_leaving)]
     consumers_free, spare_free = sum(free[s] for s in consumers), sum(free[s] for s in spare)
     fits = ROOM_FOR_A_STEP * consumers_free
     if 0 < fits < step_fill:
@@ -136,7 +136,7 @@ class Handovers:
         self, statuses: dict[int, Status], stocks: Stocks, laggards: set[int], now: float
     ) -> dict[int, list[int]]:
         """For each giver, the consumers to which it should now hand samples."""
-        consumers = {s for s, status in statuses.items() if status.node.active and s not in laggards}
+        consumers = {s for s, status in statuses.items() if status.uses_samples and s not in laggards}
         givers = {s for s, status in statuses.items() if status.samples.unseen and s not in consumers}
         hungry = {s for s in consumers if statuses[s].samples.fill < HUNGRY_FILL}
         waits_s = {s: wait_s for s, wait_s in stocks.waits_s.items() if s in consumers}

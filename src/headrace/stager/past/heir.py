@@ -33,7 +33,8 @@ class Heir:
     """A sample that comes from two sources is taken once.
 
     From other stagers it takes the eras that are thin as it is made. With `undone` its sources are files,
-    which may be deleted afterwards, so it takes every era, and also the samples whose use is undone.
+    which may be deleted afterwards, so it takes every era, and also the samples whose use is undone. It also
+    takes every era of a bequest, which has no other home.
     """
 
     def __init__(
@@ -42,13 +43,20 @@ class Heir:
         reservoirs: Reservoirs,
         outdated: OutdatedSamples,
         undone: UndoneSamples | None = None,
+        is_bequest: bool = False,
     ) -> None:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self.eras: tuple[list[int], list[int]] = [], []
         self._known = SampleSet()
+        # By era: how many samples a used one of worth 1 stands for here. A bequest must not swamp those.
+        replays, self._units = reservoirs[Use.REPLAY], dict[int, float]()
+        for at, stratum in enumerate(replays.strata if is_bequest else ()):
+            if stratum.samples:
+                unit = max(1.0, replays.part(at) / stratum.samples) / stratum.mean_worth
+                self._units[replays.eras[at].number] = unit
         for use in uses_of(view):
             held = undone.with_the_used() if undone and use is Use.REPLAY else reservoirs[use]
-            for era in held.eras if undone else held.thin_eras():
+            for era in held.eras if undone or is_bequest else held.thin_eras():
                 self.eras[use].append(era.number)
                 for block in held.stratum(era.number).blocks:
                     for lo, hi in block.seen:
@@ -70,6 +78,7 @@ class Heir:
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
         block.is_carried, block.worth, block.load = is_carried, label.worth or 1.0, label.load
+        block.worth /= self._units.get(label.era, 1.0) if is_used else 1.0
         block.luck = reservoir.key_for(block)
         if is_used:
             block.uses.extend(chain(*label.uses or [(label.used_in, 0, len(span))]))

@@ -2,20 +2,24 @@
 
 It asks one at a time, in random order, and each sends at a pace that leaves room for rounds. Nothing waits
 for it, and no fate depends on it: these samples have been used or held out already.
+
+A stager that is about to end sends all that it has, unasked, as a *bequest*.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from heapq import nlargest
 
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Message, PastBlock, PastSent, WantPast
+from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
 from headrace.core.settings.config import MB
 from headrace.core.transfer.files import SILENCE_S, Standstill
 from headrace.stager.past.choices import Reservoirs, fair_draw
 from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples
+from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.view import View
 from headrace.storage.sample_files import Piece
 
@@ -28,6 +32,27 @@ PAUSES_S = (1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 600.0)  # after each time that all h
 
 def _restore(view: View) -> tuple[int, int]:
     return view.assignment.recovery.restore if view.assignment else (0, 0)
+
+
+def _is_stale(view: View, restore: tuple[int, int]) -> bool:
+    """After a restore, what is on its way may have been rolled back."""
+    return restore != _restore(view) or view.closing
+
+
+def _take(heir: Heir, message: Message, payload: Bytes) -> bool:
+    """False if it is not a sound block."""
+    if not isinstance(message, PastBlock):
+        return False
+    try:
+        columns = Columns(message.schema, len(message.label.span), payload)
+    except ValueError:
+        return False
+    heir.take(message.label, columns)
+    return True
+
+
+def _most_bytes(reservoir: Reservoir) -> float:
+    return min(MOST_BYTES, MOST_BLOCKS * reservoir.nbytes / max(1, reservoir.nblocks))
 
 
 class Asker(Receiver):
@@ -73,15 +98,10 @@ class Asker(Receiver):
         self._link = link, Standstill(link, view.clock, SILENCE_S)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        # After a restore, what is on its way may have been rolled back.
-        if self._heir is None or self._restore != _restore(self._view) or self._view.closing:
+        if self._heir is None or _is_stale(self._view, self._restore):
             return self.on_down(link)
-        if isinstance(message, PastBlock):
-            try:
-                columns = Columns(message.schema, len(message.label.span), payload)
-            except ValueError:
-                return self.on_down(link)
-            return self._heir.take(message.label, columns)
+        if _take(self._heir, message, payload):
+            return
         if isinstance(message, PastSent):
             self._heir.credit(message.stands_for)
             self._givers -= any(any(each.values()) for each in message.stands_for)
@@ -100,13 +120,55 @@ class Gift:
     standstill: Standstill
 
 
+class Legatee(Receiver):
+    """Takes a bequest, and hangs up at its end."""
+
+    def __init__(self, view: View, heir: Heir, restore: tuple[int, int]) -> None:
+        self._view, self._heir, self._restore = view, heir, restore
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if _is_stale(self._view, self._restore) or not _take(self._heir, message, payload):
+            link.close()
+
+
 class Giver(Receiver):
-    def __init__(self, view: View, reservoirs: Reservoirs) -> None:
-        self._view, self._reservoirs = view, reservoirs
+    """It has the links that other stagers open about the past."""
+
+    def __init__(self, view: View, reservoirs: Reservoirs, outdated: OutdatedSamples) -> None:
+        self._view, self._reservoirs, self._outdated = view, reservoirs, outdated
         self._gifts: dict[Link, Gift] = {}
+        self._heirs: set[Link] = set()  # that have yet to hang up
+
+    @property
+    def has_heirs(self) -> bool:
+        return bool(self._heirs)
+
+    def bequeath(self) -> None:
+        """To those of its row that use most samples. Each takes the next pieces when its link is free."""
+        view = self._view
+        assert view.assignment is not None
+        weights = view.assignment.samples.demand_weights
+        heirs = nlargest(
+            GIVERS, sorted(weights.keys() & view.members.keys() - {view.me}), weights.__getitem__
+        )
+        if not (heirs and any(each.samples for each in self._reservoirs)):
+            return
+        eras = [era.number for era in self._reservoirs[0].eras]
+        nbytes = [min(each.nbytes + 1, len(heirs) * _most_bytes(each)) for each in self._reservoirs]
+        pieces, _ = fair_draw(self._reservoirs, (eras, eras), nbytes, view.host.random)
+        for heir in heirs:
+            self._heirs.add(link := view.dial(heir, "past", self))
+            link.send(Bequest(_restore(view)))
+            self._gifts[link] = Gift(
+                pieces, ({}, {}), _restore(view), Standstill(link, view.clock, SILENCE_S)
+            )
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         view = self._view
+        if isinstance(message, Bequest):
+            heir = Heir(view, self._reservoirs, self._outdated, is_bequest=True)
+            link.receiver = Legatee(view, heir, message.restore)
+            return
         if not isinstance(message, WantPast) or len(self._gifts) >= MOST_ASKERS:
             return self.on_down(link)
         if message.restore != _restore(view):  # one of the two still has samples that were rolled back
@@ -114,9 +176,7 @@ class Giver(Receiver):
         if any(reservoir.is_refilling for reservoir in self._reservoirs):  # its draw would be a small one
             return self.on_down(link)
         nbytes = [
-            min(
-                asked, MOST_BYTES, MOST_BLOCKS * each.nbytes / max(1, sum(len(s.blocks) for s in each.strata))
-            )
+            min(asked, _most_bytes(each))
             for asked, each in zip(message.nbytes, self._reservoirs, strict=True)
         ]
         pieces, stands_for = fair_draw(self._reservoirs, message.eras, nbytes, view.host.random)
@@ -126,6 +186,7 @@ class Giver(Receiver):
     def on_down(self, link: Link) -> None:
         link.close()
         self._gifts.pop(link, None)
+        self._heirs.discard(link)
 
     def tick(self) -> None:
         for link, gift in list(self._gifts.items()):

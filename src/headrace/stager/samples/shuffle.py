@@ -104,6 +104,10 @@ class Inlet(Receiver):
         if self._view.clock() > at + SHOW_PROGRESS_S and self.link.received != received:
             self._answer()
 
+    def turn_away(self) -> None:
+        """Its sender hangs up, and so knows the fate of every block."""
+        self._answer()
+
     def reassure(self) -> None:
         """Tell a feeder that its blocks only wait, or it would take us for paused and dial another."""
         if self._sender not in self._view.members:
@@ -122,7 +126,8 @@ class Inlet(Receiver):
     def _answer(self) -> None:
         self._at_answer: tuple[int, float] = self.link.received, self._view.clock()
         self._answered, self._window = self._taken, self._shuffler.window
-        credit, most_bytes = self._shuffler.gate.credit, self._view.most_sample_bytes
+        credit = 0 if self._view.is_leaving else self._shuffler.gate.credit
+        most_bytes = self._view.most_sample_bytes
         most_bytes = int(most_bytes) if math.isfinite(most_bytes) else 0
         self.link.send(Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes))
 
@@ -192,6 +197,8 @@ class Outlet(Receiver):
             self._view.event_buffer.note_sent(len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
         self._window, self._credit = message.window, message.credit
+        if not (self._credit or self.unanswered):
+            self.close()
         self._on_room()
 
     def on_down(self, link: Link) -> None:
@@ -254,6 +261,10 @@ class Shuffler:
         return math.ceil(free / PARTNERS)
 
     @property
+    def has_senders(self) -> bool:
+        return bool(self._inlets)
+
+    @property
     def crowded(self) -> bool:
         return len(self._feeder_links) >= MAX_FEEDER_LINKS
 
@@ -270,13 +281,17 @@ class Shuffler:
         return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
     def accept(self, link: Link, hello: Hello) -> None:
-        if self._view.closing:
+        if self._view.closing or self._view.is_leaving:
             link.close()
         else:
             self.gate.watch(link)
             if hello.sender not in self._view.members:
                 self._feeder_links.add(link)
             self._inlets[link] = Inlet(self, self._view, link, hello)
+
+    def turn_senders_away(self) -> None:
+        for inlet in list(self._inlets.values()):
+            inlet.turn_away()
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -426,7 +441,7 @@ class Shuffler:
             return False
         demand_weights = view.assignment.samples.demand_weights
         bar = ENOUGH_DEMAND * sum(demand_weights.values()) * view.host.random.random()
-        return demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
+        return not view.is_leaving and demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
 
     def _on_gate_open(self) -> None:
         for outlet in self._outlets.values():

@@ -288,9 +288,8 @@ class Trainers(Receiver):
         behind = [each for each in self.sessions.values() if each.replica.version < view.version - 1]
         if view.me in view.assignment.samples.laggards or any(each not in behind for each in self.active()):
             for batch in (batch for session in behind for batch in session.supply.batches.values()):
-                if not batch.revoked and any(draw.fresh or draw.is_redone for draw in batch.draws):
-                    batch.revoked = True
-                    self._buffer.give_back(batch.draws)
+                if any(draw.fresh or draw.is_redone for draw in batch.draws):
+                    self._take_back(batch)
 
     def _take_back_old_batches(self, link: Link, session: TrainerSession) -> None:
         """Those that a loop had fetched ahead before it went away cannot be recalled, so they do not count.
@@ -304,9 +303,8 @@ class Trainers(Receiver):
         for number, batch in self.server.too_old(session).items():
             if not session.dismissed and (recall := session.supply.recall(number)):
                 link.send(recall)
-            if is_away and number != next(iter(session.supply.batches)) and not batch.revoked:
-                batch.revoked = True
-                self._buffer.give_back(batch.draws)
+            if is_away and number != next(iter(session.supply.batches)):
+                self._take_back(batch)
 
     def serve_batches(self) -> None:
         for session, served in self.server.serve(self.sessions.values()):
@@ -346,6 +344,16 @@ class Trainers(Receiver):
         for session in self.sessions.values():
             if not session.dismissed:
                 self._make_room_for(session)
+
+    def take_batches_back(self) -> None:
+        """Their gradients will miss."""
+        for batch in (batch for each in self.sessions.values() for batch in each.supply.batches.values()):
+            self._take_back(batch)
+
+    def _take_back(self, batch: ev.ServedBatch) -> None:
+        if not batch.revoked:
+            batch.revoked = True
+            self._buffer.give_back(batch.draws)
 
     def revoke_replays(self) -> None:
         self._step_all(ev.RolledBack())

@@ -1,0 +1,71 @@
+"""A stager that is asked to end hands on what it holds."""
+
+import pytest
+
+from headrace.core.messages import Begin
+from tests.protocol.script import KEEPERS, Run, story
+
+ROOMY = {"staging": {"reservoir_mb": 50, "held_out_mb": 50}, "waits": {"held_out_share": 0.2}}
+
+
+def end_politely(run: Run, name: str) -> float:
+    """Returns how long that took."""
+    began, ready = run.now, []
+    run.site.posts[name].program.leave(lambda: ready.append(True))
+    run.until(f"{name} is ready to end", lambda: ready, within_s=6)
+    run.kill(name)
+    return run.now - began
+
+
+def remembered(run: Run) -> set:
+    """Every sample in a live stager's two reservoirs."""
+    shufflers = [post.program._shuffler for post in run.site.of("stager") if post.alive]
+    return {
+        (block.span.put, block.span.lo + at)
+        for each in shufflers
+        for block in each.buffer.reservoir.blocks + each.eval_buffer.reservoir.blocks
+        for lo, hi in block.seen
+        for at in range(lo, hi)
+    }
+
+
+@pytest.mark.parametrize(("homes", "group_size"), [((0, 1), 8), ((0, 0, 1, 2), 8), ((0, 1, 2, 3), 2)])
+@pytest.mark.parametrize("put_samples", [12, 200])
+def test_a_rolling_restart_loses_and_forgets_nothing(homes, group_size, put_samples):
+    with story(homes=homes, group_size=group_size, put_samples=put_samples, **ROOMY) as run:
+        run.wait(4)
+        for post in run.site.of("stager"):
+            before = remembered(run)
+            assert end_politely(run, post.name) < 3
+            assert before <= remembered(run)
+            run.start(post.name)
+            run.wait(3)
+        dropped = run.close_and_audit().ledger.totals()["dropped"]
+        assert dropped.keys() <= {"keep_rate", "thinned", "buffer_full", "run_ended"}
+
+
+def test_a_trainer_that_stands_with_a_batch_does_not_hold_it_up():
+    with story() as run:
+        run.keep_busy("trainer-1", 20.0, "during")
+        assert end_politely(run, "stager-1") < 3
+        run.start("stager-1")
+        run.wait(20)
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_it_waits_no_longer_than_lost_after_s_for_stagers_that_take_nothing():
+    with story(put_samples=200) as run:
+        run.next(Begin)
+        run.pause("stager-0", "stager-2")
+        assert end_politely(run, "stager-1") < 5.3
+
+
+def test_it_ends_at_once_with_the_keepers():
+    with story(put_samples=200) as run:
+        run.kill(*KEEPERS)
+        assert end_politely(run, "stager-1") < 0.11
+
+
+def test_a_lone_stager_waits_for_no_taker():
+    with story(homes=(0,), put_samples=200) as run:
+        assert end_politely(run, "stager-0") < 2
