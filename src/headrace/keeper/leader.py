@@ -52,9 +52,11 @@ from headrace.protocol.log.commit_log_events import (
     FileSegment,
     KeepCheckpoint,
     NoteCopies,
+    NoteRelays,
     NoteRoom,
     RecordDigest,
     TermEnded,
+    VersionLanded,
 )
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
 from headrace.protocol.log.keeper_health import KeeperHealth
@@ -78,6 +80,7 @@ from headrace.protocol.recovery.schedule_events import (
     ScheduleEffect,
     ScheduleEvent,
 )
+from headrace.protocol.round.clearance import Clearance
 from headrace.protocol.round.coordinator import (
     AbandonVote,
     Coordinator,
@@ -89,6 +92,7 @@ from headrace.protocol.round.coordinator import (
     Restored,
     Review,
     SurveyDue,
+    TellFirst,
     TraceMark,
     TracePhase,
     Unpack,
@@ -127,9 +131,14 @@ from headrace.storage.repair import CheckpointRepair
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.02
+TICK_S, SOONEST_TICK_S = 0.02, 0.001
 REVIEW_GAP_S = 6e-5  # for each stager, since a review passes over them all
 BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 2e-4, 2e-5  # the longest callback of a sound leader: journal/control.md
+CHORE_SHARE = 1 / 6  # of that: what a long chore usually takes
+LONGEST_CLEAR_S, CLEAR_SHARE = (
+    0.3,
+    0.8,
+)  # and of the time between feeders' assignments, or they would miss one
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -205,7 +214,15 @@ class Leader:
         self._config, self._reopen, self._held_open = config, reopen, held_open
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
         self.writer = writer = LogWriter(
-            host, store, blobs, peers, contents, config.training, self._on_published, self.end
+            host,
+            store,
+            blobs,
+            peers,
+            contents,
+            config.training,
+            self._on_published,
+            self.end,
+            self._on_landed,
         )
         now = self._now()
         self.commit_log = commit_log = writer.commit_log
@@ -242,6 +259,7 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
+        self._clearance = Clearance(now.awake)
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
         self._old_versions = OldVersions(host, commit_log, blobs)
@@ -323,6 +341,8 @@ class Leader:
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
     def _on_statuses(self, report: GroupReport) -> None:
+        if report.holding:
+            self._step_rounds(report.holding)
         if report.row:  # first, so that statuses which it has too do not outdate its summary
             self._step_rounds(report.row)
         if report.accused:  # or what they said before they fell silent would later be taken for an answer
@@ -367,6 +387,10 @@ class Leader:
         is_news = published is not None and published.layout.epoch != rounds.layout.epoch
         return (is_news or not self._membership.is_large) and self._step_rounds(Review(self._is_frozen))
 
+    def _on_landed(self) -> None:
+        self._step_rounds(VersionLanded())
+        self._clearance.note_decision(self._clock())
+
     def _on_decided(self) -> None:
         self._gaps.look(self._is_frozen)
         self._gaps.note_version()
@@ -379,14 +403,26 @@ class Leader:
             self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
-        self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
+        membership, admission, now = self._membership, self._admission, self._clock()
+        chore_s = CHORE_SHARE * _busy_s(len(membership.members), admission.feeders)
+        longest_s = min(LONGEST_CLEAR_S, CLEAR_SHARE * admission.every_s)
+        put_off_s = self._clearance.put_off_s(chore_s, longest_s, now)
+        is_taking_over = self._clearance.is_taking_over(chore_s, now)
+        next_in_s = put_off_s + SOONEST_TICK_S if put_off_s else TICK_S
+        self._host.after(min(TICK_S, membership.heartbeat_s / 2, next_in_s), self._tick)
+        admission.children.hold(put_off_s > 0 or is_taking_over)
+        self._broadcaster.hold_batches(put_off_s > 0)
+        if not put_off_s:
+            self._do_chores(is_taking_over)
+
+    def _do_chores(self, is_taking_over: bool) -> None:
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
         # A round that takes long may be stuck, which only the statuses can show.
         if now > max(self._unpacked_at, rounds.decided_at) + self._membership.heartbeat_s:
             self._unpack()
         urgent = False
-        if self._host.now() >= self._review_due_at:
+        if self._host.now() >= self._review_due_at or rounds.first_answers.are_awaited:
             self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
             urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
@@ -395,7 +431,8 @@ class Leader:
         if heartbeat or urgent:
             self._announce()
         self._gaps.look(self._is_frozen)
-        self._metrics.tick()
+        if not is_taking_over:
+            self._metrics.tick()
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
             self._admission.tick()
@@ -408,6 +445,7 @@ class Leader:
     def _on_heartbeat(self) -> None:
         self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
+        self.writer.step(NoteRelays(tuple(self._broadcaster.links)))
         self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
         self.writer.step(NoteCopies(self._keepers.copies(self._survey_keepers(), self._peers.clock())))
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
@@ -509,6 +547,8 @@ class Leader:
                 # Links and files.
                 case Broadcast():
                     announce = True
+                case TellFirst(vote):
+                    self._broadcaster.tell_first(vote)
                 case Invite(stager):
                     self._broadcaster.relays.invite(stager)
                 case RefuseJoin(answer):

@@ -16,6 +16,7 @@ import numpy as np
 from headrace.core.columns import Array, Bytes, Ragged, as_raw
 from headrace.core.extents import aligned
 from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
+from headrace.ring.anchors import owned
 from headrace.ring.declaration import Cut, checked_origin, checked_part
 
 
@@ -31,14 +32,14 @@ class Whole:
         }
         self._shapes = {name: array.shape for name, array in arrays.items()}
         shapes = {name: array.shape[: cut.axes] for name, array in arrays.items()}
-        sizes = next(iter(shapes.values()))
+        sizes = self.sizes = next(iter(shapes.values()))
         if any(shape != sizes for shape in shapes.values()):
             raise ValueError(f"Give every field the same size along the axes that are cut, not {shapes}.")
         cells = [(name, array.dtype, array.shape[cut.axes :]) for name, array in arrays.items()]
         self.schema = _checked_schema(
             cut, *cells, *[(name, one.dtype, None) for name, one in scalars.items()]
         )
-        self.count = _count_samples(cut, sizes)
+        self.count = 0 if cut.domain else _count_samples(cut, sizes)  # see `place_box`
         self.nbytes = sum(array.nbytes for array in arrays.values())
 
         self._head = [*sizes, *self.origin]
@@ -56,6 +57,11 @@ class Whole:
                 self._sources.append((self.room_bytes, as_raw(array).transpose(slowest_first)))
             self.room_bytes += aligned(array.nbytes)
 
+    @property
+    def placing(self) -> bytes:
+        """The beginning of its head: the sizes and the origin."""
+        return struct.pack(f"<{2 * self.cut.axes}q", *self._head[: 2 * self.cut.axes])
+
     def check_axes(self) -> None:
         """Raises ValueError if the user did not say which axes to tile, and the first look like channels.
 
@@ -63,7 +69,7 @@ class Whole:
         along its last. An array with no components leaves no doubt, nor does a tile that is one cell thick.
         """
         tile, shapes = self.cut.tile, list(self._shapes.values())
-        if not tile or tile[0] == 1 or self.cut.along:
+        if not tile or tile[0] == 1 or self.cut.along or self.cut.domain:
             return
         if any(len(s) == len(tile) or s[0] >= s[-1] for s in shapes):
             return
@@ -99,6 +105,28 @@ def _checked_schema(cut: Cut, *fields: tuple[str, np.dtype[Any], tuple[int, ...]
 @lru_cache(maxsize=256)
 def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
     return math.prod(cut.grid(sizes))
+
+
+def place_box(
+    cut: Cut, origin: tuple[int, ...], sizes: tuple[int, ...], nbytes: int, rank: int, step: int
+) -> tuple[int, int]:
+    """For a kind with a domain: the samples that these arrays own, and their bytes without ghosts."""
+    try:
+        inner, cells, with_ghosts = _placed(cut, origin, sizes)
+    except ValueError as error:
+        raise ValueError(f"Rank {rank}, step {step}: {error}") from None
+    return (
+        (math.prod(map(len, owned(cut, origin, inner, step))), nbytes * cells // with_ghosts)
+        if cells
+        else (0, 0)
+    )
+
+
+@lru_cache(maxsize=1024)
+def _placed(cut: Cut, origin: tuple[int, ...], sizes: tuple[int, ...]) -> tuple[list[int], int, int]:
+    """The box's sizes and its cells, and the cells with its ghosts."""
+    inner = cut.box_sizes(origin, sizes)
+    return inner, math.prod(inner), math.prod(sizes)
 
 
 def split_origin(

@@ -90,6 +90,7 @@ class MetricsSampler:
                 session.supply.scale,
                 self._time_percent(session),
                 session.workplaces,
+                session.costly,
             )
             for session in self._starved
         ]

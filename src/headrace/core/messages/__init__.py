@@ -32,6 +32,7 @@ from headrace.core.messages.rounds import (
     StagerJoin,
     Hail,
     NewLayout,
+    RelayResting,
     EventBatches,
     Slice,
     WantSlices,
@@ -108,6 +109,7 @@ from headrace.core.messages.following import (
     WantDonor,
     WantHeldOut,
 )
+from headrace.core.messages.pieces import LentPieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
@@ -164,6 +166,7 @@ __all__ = [
     "Leave",
     "LeaveAnswer",
     "LentFile",
+    "LentPieces",
     "Load",
     "LoggedUpdate",
     "MainLease",
@@ -182,6 +185,7 @@ __all__ = [
     "Reached",
     "Recall",
     "Redirect",
+    "RelayResting",
     "Repeat",
     "ReportScores",
     "Save",
@@ -210,7 +214,9 @@ __all__ = [
     "WantEvalBatch",
     "WantFile",
     "WantHeldOut",
+    "WantMorePieces",
     "WantPast",
+    "WantPieces",
     "WantSlices",
     "WantSnapshot",
     "WantStripes",

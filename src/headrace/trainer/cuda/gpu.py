@@ -11,6 +11,7 @@ from itertools import groupby
 from typing import Any
 
 import msgspec
+import numpy as np
 import torch
 import xxhash
 from numpy.typing import NDArray
@@ -18,8 +19,10 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes, checksum
 from headrace.storage import snapshot
-from headrace.trainer.batch import Placement
+from headrace.trainer.batch import Placement, Runs
+from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.pinning import Pinning
+from headrace.trainer.cuda.words import has_own_memory, word_of, words_of
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
@@ -29,8 +32,8 @@ log = logging.getLogger(__name__)
 
 ROW_WORDS = 1 << 12
 CHUNK_WORDS = 1 << 24  # a chunk needs 12 bytes a word of the GPU's memory
+LEAST_GATHERED_BYTES = 16 << 20  # the host gathers a smaller field in 2 ms, with no sample pinned
 KEYS = [xxhash.xxh3_64_intdigest(b"%d" % column) >> 1 | 1 for column in range(ROW_WORDS)]
-_WORDS = {1: torch.uint8, 2: torch.int16}
 
 
 class BatchUpload(Placement):
@@ -39,14 +42,32 @@ class BatchUpload(Placement):
     A batch is served while the one before is being computed, so the copy is mostly over before anyone looks.
     """
 
-    def __init__(self, stream: torch.cuda.Stream) -> None:
-        self._stream = stream
+    def __init__(self, stream: torch.cuda.Stream, pinning: Pinning) -> None:
+        self._stream, self._pinning = stream, pinning
         # PyTorch would hand a source's memory out again, since it cannot tell that NumPy's view is of it.
-        self._flying: list[tuple[Tensor, Tensor]] = []
+        self._flying: list[tuple[Tensor | None, Tensor]] = []
         self._landed: Any = None
 
     def take(self, nbytes: int) -> Bytes:
         return torch.empty(nbytes, dtype=torch.uint8, device="cpu", pin_memory=True).numpy()
+
+    def gathered(self, memory: Bytes, runs: Runs, shape: tuple[int, ...], dtype: Any) -> Any:
+        """It waits for the kernel, since the stager may reuse that memory once the batch has been made."""
+        device, nbytes = self._pinning.device, int(runs[1].sum())
+        if nbytes < LEAST_GATHERED_BYTES or not fast.is_on("batches") or not fast.kernels_for(device):
+            return None
+        starts, sizes = (each[runs[1] > 0] for each in runs)
+        like, addresses = super().tensor(np.empty(0, dtype)), memory.ctypes.data + starts
+        are_words = isinstance(like, Tensor) and not ((addresses | sizes) % 4).any()
+        if not (are_words and self._pinning.pin_runs(memory, starts, sizes)):
+            return None
+        with torch.cuda.stream(self._stream):
+            target = torch.empty(nbytes, dtype=torch.uint8, device=device)
+            fast.kernels_for(device).gather(addresses, sizes, target)
+            self._landed = self._stream.record_event()
+        self._landed.synchronize()
+        self._flying.append((None, target))
+        return target.view(like.dtype).view(shape)
 
     def tensor(self, array: NDArray[Any]) -> Any:
         source = super().tensor(array)
@@ -78,7 +99,7 @@ class Digester:
     """
 
     def __init__(self, device: torch.device) -> None:
-        self._device = device
+        self._device, self._kernels = device, fast.kernels_for(device)
         keys = torch.tensor(KEYS, dtype=torch.int64, device="cpu")
         self._keys = {keys.device: keys, device: keys.to(device)}
 
@@ -88,13 +109,33 @@ class Digester:
         # Scalars go apart, because optimizers count their steps on the host.
         alike: dict[tuple[torch.dtype, bool], list[Tensor]] = defaultdict(list)
         for tensor in tensors:
-            word = _WORDS.get(tensor.element_size(), torch.int32)
             if tensor.numel():
-                flat = tensor.detach().contiguous().as_strided((tensor.numel(),), (1,))
-                alike[word, tensor.dim() == 0].append(flat.view(word))
-        sums = [[self._row_sums(chunk) for chunk in _chunks(words)] for words in alike.values()]
+                alike[word_of(tensor), tensor.dim() == 0].append(tensor)
+        sums = [self._sums_of(some, word) for (word, _), some in alike.items()]
         forms = msgspec.json.encode([(str(tensor.dtype), [*tensor.shape]) for tensor in tensors])
-        return checksum(text, forms, *(self._joined(some).cpu().numpy().data for some in sums))
+        return checksum(text, forms, *(each.cpu().numpy().data for each in sums))
+
+    def _sums_of(self, tensors: list[Tensor], word: torch.dtype) -> Tensor:
+        if self._kernels and (readable := self._readable(tensors, word)):
+            sums: Tensor = self._kernels.row_sums(readable, word, self._keys[self._device])
+            return sums
+        return self._joined([*map(self._row_sums, _chunks([words_of(each, word) for each in tensors]))])
+
+    def _readable(self, tensors: list[Tensor], word: torch.dtype) -> list[Tensor]:
+        """The same words, where a kernel can read them. Empty if that is not worth it, or cannot be told."""
+        if not all(map(has_own_memory, tensors)):
+            return []
+        runs = [(is_here, [*run]) for is_here, run in groupby(tensors, lambda t: t.device == self._device)]
+        if not any(is_here for is_here, _ in runs):
+            return []
+        readable: list[Tensor] = []
+        for is_here, run in runs:
+            if is_here:
+                readable += [each if each.is_contiguous() else each.detach().contiguous() for each in run]
+            else:  # such as batch norm's settled statistics, which are on the host
+                words = torch.cat([words_of(each, word).cpu() for each in run])
+                readable.append(words.to(self._device, non_blocking=True))
+        return readable
 
     def _row_sums(self, chunk: list[Tensor]) -> Tensor:
         padding = chunk[-1].new_zeros(-sum(piece.numel() for piece in chunk) % ROW_WORDS)
@@ -123,14 +164,14 @@ class Gpu(Device):
     pins = True
 
     def __init__(self, device: torch.device) -> None:
-        self._device, self._digester, self._pinning = device, Digester(device), Pinning(device)
+        self._device, self._digester, self.pinning = device, Digester(device), Pinning(device)
 
     @cached_property
     def _side_stream(self) -> torch.cuda.Stream:
-        return torch.cuda.Stream(self._device)  # type: ignore[no-untyped-call]
+        return torch.cuda.Stream(self._device, priority=-1 if fast.is_on("batches") else 0)  # type: ignore[no-untyped-call]
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
-        return DeviceGradients(parameters, sparse, wire_dtype, self._pinning)
+        return DeviceGradients(parameters, sparse, wire_dtype, self.pinning)
 
     def writer(self, gradients: Gradients) -> GradientWriter:
         assert isinstance(gradients, DeviceGradients)
@@ -140,10 +181,10 @@ class Gpu(Device):
         return self._digester.digest(state)
 
     def placement(self) -> Placement:
-        return BatchUpload(self._side_stream)
+        return BatchUpload(self._side_stream, self.pinning)
 
     def share(self, memory: Bytes) -> None:
-        self._pinning.share(memory)
+        self.pinning.share(memory)
 
     def busy(self) -> bool:
         return not torch.cuda.current_stream(self._device).query()

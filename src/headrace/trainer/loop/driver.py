@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar
 
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
@@ -19,6 +20,7 @@ from headrace.core.messages import (
     Abandon,
     BatchRef,
     Dismiss,
+    Gradient,
     Load,
     MainLease,
     Message,
@@ -26,15 +28,16 @@ from headrace.core.messages import (
     Saved,
     SavedSoFar,
     Slot,
+    Update,
     Written,
 )
-from headrace.core.monitoring.measures import Means, Measures
+from headrace.core.monitoring.measures import CostlyLine, Means, Measures
 from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
-from headrace.trainer.interfaces import Replica, Saving, StateChanged, Streamable
+from headrace.trainer.interfaces import PrivateMean, Replica, Saving, StateChanged, Streamable
 from headrace.trainer.loop.kept_mean import MeanKeeper
 
 log = logging.getLogger(__name__)
@@ -108,6 +111,7 @@ class ReplicaDriver(Generic[BatchT]):
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
         self.has_overflowed: Callable[[], bool] = lambda: False  # see state/overflow.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
+        self.costliest: Callable[[], CostlyLine | None] = lambda: None  # see costly_lines.py
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self.means = MeanKeeper()
         self._draft: Draft | None = None
@@ -168,8 +172,7 @@ class ReplicaDriver(Generic[BatchT]):
         private: Callable[[int, int], Bytes] | None = None,
     ) -> None:
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
-        self._send, self._memory = send, memory
-        self._private = private if self._replica.exposes_mean else None
+        self._send, self._memory, self._private = send, memory, private
         self._step(
             ev.Attached(
                 self._replica.spec,
@@ -286,6 +289,8 @@ class ReplicaDriver(Generic[BatchT]):
         """Returns the answer, if the effect is a job."""
         replica = self._replica
         match effect:
+            case Gradient():
+                self._send(replace(effect, costly=self.costliest()))
             case Message():
                 self._send(effect)
             case ev.StepAhead(arrived):
@@ -312,13 +317,18 @@ class ReplicaDriver(Generic[BatchT]):
                 return self._write_gradient()
             case ev.DiscardGradient() if not self.hands_off:
                 replica.discard()
+            case ev.CheckReplica(ev.GradientWritten() | Update() as event):
+                return ev.ReplicaChecked(event, replica.check_before_step())
             case ev.CheckReplica(event):
                 return ev.ReplicaChecked(event, replica.check_digest())
             case ev.CheckWeights(request):
                 return ev.WeightsChecked(request, self.has_overflowed())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
-                replica.apply(mean, decision.loss, update.token, decision)
+                try:
+                    replica.apply(mean, decision.loss, update.token, decision)
+                except StateChanged:
+                    return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateApplied(update, replica.digest(), refused=False)
             case ev.KeepCopy():
                 replica.keep_copy()
@@ -423,7 +433,9 @@ class ReplicaDriver(Generic[BatchT]):
     def _mean(self, offset: int) -> NDArray[Any]:
         """It becomes `.grad`, to which any thread may write, while other trainers apply it too (I2)."""
         spec = self._replica.spec
-        return self._private(offset, spec.nbytes).view(spec.dtype) if self._private else self._vector(offset)
+        if not (self._private and self._replica.exposes_mean):
+            return self._vector(offset)
+        return self._private(offset, spec.nbytes).view(spec.dtype, PrivateMean)
 
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec
