@@ -59,7 +59,7 @@ def measure(directory: Path) -> dict[str, Any]:
         (name, float(at)) for name, at in map(str.split, (directory / "deaths").read_text().splitlines())
     ]
     evidence.strikes += [Strike("kill", [name], at, at) for name, at in deaths]
-    fatal, judged = peak.dropped_as(evidence, "fatal"), peak.judged(evidence)
+    fatal, judged = peak.dropped_as(evidence, "fatal", "fatal_put"), peak.judged(evidence)
     is_sound = (key_part(fatal, "rank") != rank) | (key_part(fatal, "step") != step)
     return {
         "poison_undone": judged["versions_undone"],

@@ -9,7 +9,16 @@ from check.clients.data import PAIRED, target_steps
 from check.judge.evidence import UNKNOWN, Evidence, process_of, samples_of
 from check.records import Event
 
-FOR_TRAINING = ("used", "buffer_full", "thinned", "skipped", "non_finite", "fatal", "rolled_back")
+FOR_TRAINING = (
+    "used",
+    "buffer_full",
+    "thinned",
+    "skipped",
+    "non_finite",
+    "fatal",
+    "fatal_put",
+    "rolled_back",
+)
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 MOST_TRIES = 1 << 17  # choices of the batches that a loss may be from
 MOST_BATCHES = 8  # that one trainer's draw stands for, as checkpoints are compared on new samples

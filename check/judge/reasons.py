@@ -11,7 +11,7 @@ from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, r
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
 
-FATAL_DEATHS = 3
+FATAL_DEATHS, FATAL_PUT_DEATHS = 3, 5
 UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
 NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
@@ -60,9 +60,9 @@ class Causes:
         self._upsets: dict[str, list[tuple[float, float]]] = {}
 
     @cached_property
-    def deaths(self) -> Counter[Sample]:
-        """For each sample, how many trainers were killed or failed while they held it, fresh."""
-        ev, deaths = self.ev, Counter[Sample]()
+    def _died_with(self) -> list[set[Sample]]:
+        """For each trainer: the fresh samples that it held, if it was killed or failed."""
+        ev, deaths = self.ev, []
         died = {e["life"] for e in ev.events["exit"] if e["code"]}
         for life in ev.trainers:
             held: set[Sample] = set()
@@ -73,8 +73,17 @@ class Causes:
                     held.difference_update(samples_of(ev.gradients[e["c"]]))
                 elif e["e"] in ("interrupted", "closed"):
                     held.clear()
-            deaths.update(held)
+            deaths.append(held)
         return deaths
+
+    @cached_property
+    def deaths(self) -> Counter[Sample]:
+        return Counter(key for held in self._died_with for key in held)
+
+    @cached_property
+    def put_deaths(self) -> Counter[tuple[int, int, int, str]]:
+        """By rank, incarnation, step and kind."""
+        return Counter(put for held in self._died_with for put in {key[:4] for key in held})
 
     @cached_property
     def died_in(self) -> set[tuple[str, int, int]]:
@@ -180,4 +189,6 @@ class Causes:
                 return self._was_upset(put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
+            case "fatal_put":
+                return self.put_deaths[key[:4]] >= FATAL_PUT_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own

@@ -176,6 +176,8 @@ class Checks:
                 len({trainer for span, trainer, died in takers if span.lo <= at < span.hi and died()}) >= 3
                 for at in map(permutation.priority, indices.tolist())
             )
+        if reason == "fatal_put":
+            return len({trainer for _, trainer, died in self._truth.takers[put_id] if died()}) >= 5
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         if reason == "thinned":

@@ -46,6 +46,8 @@ def test_its_samples_reach_no_statistic_score_or_save(tmp_path):
     assert ledger.held_out_losses() and all(math.isfinite(each.loss) for each in ledger.held_out_losses())
     (path,) = Folder(Run.open(tmp_path)).path.iterdir()
     with path.open("rb") as file:
-        saved = np.concatenate([columns.data.view("f4").reshape(-1, 2) for _, columns, _ in SampleReader(file)])
+        saved = np.concatenate(
+            [columns.data.view("f4").reshape(-1, 2) for _, columns, _ in SampleReader(file)]
+        )
     assert np.isnan(saved).any(axis=0).tolist() == [True, False]
     assert "rank 2 puts NaN" in headrace.overview(tmp_path)["verdict"]["sentence"]

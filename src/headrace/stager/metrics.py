@@ -105,6 +105,7 @@ class MetricsSampler:
             view.budget.reservoir_bytes / MB,
             tuple(view.host.failed_cards()[:MOST_FAILED_CARDS]),
             tuple(nsmallest(MOST_NAMED, ((step, *source) for source, step in self._spoilt.guilty.items()))),
+            tuple((put.step, put.rank, put.kind) for put in self._buffer.fatal_puts.named)[-MOST_NAMED:],
         )
         self._spent_s.clear()
         self._unseen = self._gate.oldest_s = 0.0

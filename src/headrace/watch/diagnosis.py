@@ -4,6 +4,7 @@ A *failure* is the whole sentence. Otherwise the sentence names the bottleneck, 
 *incidents*, if there are any: in a large run something is always amiss, and that must not hide the rest.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from statistics import median
 from typing import Any, Literal
@@ -234,6 +235,18 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
             yield Finding("stalled", "Stalled", f"{still}, though there are samples", advice)
 
 
+def _killed_trainers(run: Situation) -> Finding | None:
+    fatal, rest = (run.count(f"dropped/{reason}") for reason in (Reason.FATAL, Reason.FATAL_PUT))
+    if not (fatal or rest):
+        return None
+    named = Counter(put for node in run.current.nodes.values() for put in node.metrics.fatal)
+    puts = [f"rank {rank}'s of {kind!r} at step {step:,}" for (step, rank, kind), _ in named.most_common()]
+    evidence = f"{plural(fatal + rest, 'sample')} dropped after trainers died with them"
+    evidence += f" or with others of their put{f', among {few(puts)}' if puts else ''}"
+    advice = "see the trainers' logs, and the reasons `fatal` and `fatal_put` in the ledger"
+    return Finding("fatal", "samples killed trainers", evidence, advice)
+
+
 def _puts_nan(run: Situation) -> Finding | None:
     """The ranks whose samples have failed a trial, from the one that was first."""
     named = sorted(put for node in run.current.nodes.values() for put in node.metrics.non_finite)
@@ -375,10 +388,8 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = f"{plural(run.count('dropped/piece_dropped'), 'sample')} that span a box which was dropped"
         advice = "give the ranks more memory or time, or put the kind less often"
         yield Finding("boxes", "boxes dropped", evidence, advice)
-    if fatal := run.count(f"dropped/{Reason.FATAL}"):
-        evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
-        advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"
-        yield Finding("fatal", "samples killed trainers", evidence, advice)
+    if fatal := _killed_trainers(run):
+        yield fatal
     if large := run.count(f"dropped/{Reason.TOO_LARGE}"):
         evidence = f"{plural(large, 'sample')} dropped, as a trainer node has no room for one of that size"
         advice = "raise staging.memory_mb, or put smaller samples; the feeders' logs have the sizes"

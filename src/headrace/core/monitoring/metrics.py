@@ -81,6 +81,7 @@ class StagerMetrics(Struct, array_like=True):
     reservoir_mb: Amount = 0.0
     failed_cards: Annotated[tuple[Name, ...], Meta(max_length=MOST_FAILED_CARDS)] = ()  # as in Host
     non_finite: NamedPuts = ()  # the first of each guilty source: see stager/samples/non_finite.py
+    fatal: NamedPuts = ()  # the latest with samples that were dropped as that
 
 
 # The history.

@@ -57,6 +57,9 @@ class Reason(StrEnum):
     PIECE_MISSING = "piece_missing"  # some of its cells did not come in time
     BOXES_DIFFER = "boxes_differ"  # the boxes that it spans overlap, or have different scalars
     TOO_LARGE = "too_large"  # staging.memory_mb leaves a trainer node no room for a sample of its size
+    FATAL_PUT = (
+        "fatal_put"  # five trainers in a row died with samples of its put, the last three with one each
+    )
 
 
 class Phase(StrEnum):

@@ -15,6 +15,7 @@ from headrace.protocol.replica.supply import Supply
 from headrace.protocol.round.times import LONGEST_BATCH_S
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of, fits, without
+from headrace.stager.samples.fatal_puts import FatalPuts
 from headrace.stager.samples.packing import TOLERANCE, Mould, Packer
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
 MIN_SCALE = 1 / 16
+MOST_SET_APART = 8  # batches, in the search for harmless samples: a suspect put may be most of the buffer
 # Times a batch's usual time. With 1, a loop that stops by it could never show that batches now take longer.
 LATEST = 1.05
 
@@ -137,6 +139,7 @@ class Batcher:
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest + waiting]
         buffer.give_back(self._carried)
+        buffer.fatal_puts.note_served(batch)
         return batch, nbytes
 
     def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
@@ -239,16 +242,31 @@ class Batcher:
         return [draws[at] for at in sorted(range(len(draws)), key=lambda at: at not in pair)]
 
     def _keep_apart(self, draws: list[Draw]) -> list[Draw]:
-        """Leaves one of the samples that two trainers have died with, and draws others for the rest."""
-        kept, apart = _set_apart(draws)
+        """Leaves one of the samples that may have killed trainers, and draws others for the rest.
+
+        It leaves nothing if there are no others, and no trial is due (fatal_puts.py).
+        """
+        puts = self._buffer.fatal_puts
+        kept, apart = _set_apart(draws, puts)
         if not apart:
             return draws
         while (missing := count_of(draws) - count_of(kept) - 1) > 0 and self._buffer.ready:
-            if not (more := self._buffer.draw(missing)):
+            if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
                 break
-            harmless, others = _set_apart(more)
+            harmless, others = _set_apart(more, puts)
             kept, apart = kept + harmless, apart + others
-        most = 1 if kept else FEWEST_SAMPLES
+
+        def turn(draw: Draw) -> tuple[bool, int, int]:
+            _, _, died = next(deaths.counts(draw.block.deaths, draw.lo, draw.hi))
+            return *puts.turn(draw.block.span.put), died
+
+        apart.sort(key=turn)
+        most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment
+        if turn(apart[0])[0]:  # its put is to wait, unless nothing else is here and nothing more will come
+            if count_of(kept) >= min(FEWEST_SAMPLES, count_of(draws)):
+                most = 0
+            elif not (assignment and assignment.samples.last_samples):
+                most, apart, kept = 0, apart + kept, []
         first, rest, _ = _first_fit(apart, lambda samples, _: samples <= most)
         self._buffer.give_back(rest)
         return first + kept
@@ -331,16 +349,17 @@ def _first_pair(draws: list[Draw]) -> tuple[int, ...]:
     return ()
 
 
-def _set_apart(draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:
+def _set_apart(draws: list[Draw], puts: FatalPuts) -> tuple[list[Draw], list[Draw]]:
     """The samples that may share a batch, and the fresh ones that may have killed (deaths.py)."""
     usual: list[Draw] = []
     apart: list[Draw] = []
     for draw in draws:
-        if not (draw.fresh and draw.block.deaths):
+        is_suspect = puts.is_suspect(draw.block.span.put)
+        if not (draw.fresh and (draw.block.deaths or is_suspect)):
             usual.append(draw)
             continue
         for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):
-            is_apart = count >= deaths.SERVED_APART
+            is_apart = is_suspect or count >= deaths.SERVED_APART
             (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=is_apart))
     return usual, apart
 

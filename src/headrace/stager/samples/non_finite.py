@@ -40,7 +40,9 @@ def taints(columns: Columns, lo: int, hi: int) -> NDArray[np.bool_]:
         rows = next(lengths).view(LENGTH) if field.ragged else None
         for values in _floats(piece.view(field.dtype)) if len(piece) else ():
             bad = ~np.isfinite(values).reshape(len(piece) // field.item_bytes, -1).all(axis=1)
-            found[bad if rows is None else np.searchsorted(rows.cumsum(), np.flatnonzero(bad), "right")] = True
+            found[bad if rows is None else np.searchsorted(rows.cumsum(), np.flatnonzero(bad), "right")] = (
+                True
+            )
     return found
 
 

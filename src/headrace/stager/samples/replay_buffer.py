@@ -125,6 +125,7 @@ class ReplayBuffer(UnseenBuffer):
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
         self.strikes.note_applied(draws)
+        self.fatal_puts.note_applied(draws)
         for draw in self._settle(draws) + [draw for draw in draws if draw.is_redone]:
             block, count = draw.block, draw.hi - draw.lo
             if self._config.training.replay_share:
@@ -193,18 +194,24 @@ class ReplayBuffer(UnseenBuffer):
             block = draw.block
             _count_death(draw, trainer)
             self.queue.note_death(block)
+            if draw.fresh:
+                self.fatal_puts.note_death(draw)
             if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
                 continue
             if draw.fresh and block in self._unseen:
                 self._drop_fatal(block)
+                self.fatal_puts.named[block.span.put] = None
             elif draw.is_redone:
                 self.undone.set_aside(draw)
             elif not draw.fresh and block in self.reservoir:
                 self.undone.withhold(block)
+        for put in dict.fromkeys(draw.block.span.put for draw in draws):
+            self._drop_if_fatal(put)
 
     def _settle(self, draws: list[Draw]) -> list[Draw]:
         fresh = [draw for draw in draws if draw.fresh]
         self.served -= count_of(fresh)
+        self.fatal_puts.note_settled(fresh)
         return fresh
 
 

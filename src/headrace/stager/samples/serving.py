@@ -76,19 +76,19 @@ class BatchServer:
                 if not (choice := self._choose_form(session, is_due)):
                     self._awaits_a_shape = True
                     return
-                yield session, self._draw(session, *choice)
+                yield from self._draw(session, *choice)
                 continue
             is_enough = buffer.ready >= max(buffer.fresh_in(size), size - buffer.seen if exact else 0)
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
-                yield session, self._draw(session, fill=False)
+                yield from self._draw(session, fill=False)
                 continue
             self._allowance.note_shortage(session)
             if self._allowance.can_fill(session):
                 if is_idle:
-                    yield session, self._draw(session, fill=True)
+                    yield from self._draw(session, fill=True)
             elif takes_few:
-                yield session, self._draw(session, fill=False)
+                yield from self._draw(session, fill=False)
             else:
                 return  # it has waited longest, so one that takes smaller batches must not go first
 
@@ -172,12 +172,16 @@ class BatchServer:
         # A miss gives a trainer its turn back (replica/session.py), so it waits for no version (I18).
         return session.submitted_on < self._view.version and not session.is_computing
 
-    def _draw(self, session: TrainerSession, fill: bool, form: dict[str, bytes] | None = None) -> BatchServed:
+    def _draw(
+        self, session: TrainerSession, fill: bool, form: dict[str, bytes] | None = None
+    ) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer = self._view, self._buffer
         wanted = buffer.fresh_in(self.batcher.usual_size(session))
         ready = buffer.shapes.count(form) if form else buffer.ready
         filled_share, scale = 1 - ready / wanted if fill else 0.0, self.batcher.scale(session)
         draws, nbytes = self.batcher.draw(session, fill, form)
+        if not draws:
+            return
         self._allowance.charge(draws)
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
@@ -188,7 +192,7 @@ class BatchServer:
             parts, draws, count_of(served), nbytes, view.clock(), measures=self._ranges.news_in(draws)
         )
         within_s = self.batcher.within_s(session, batch.samples, nbytes)
-        return BatchServed(self._batches, batch, schemas, scale, filled_share, within_s)
+        yield session, BatchServed(self._batches, batch, schemas, scale, filled_share, within_s)
 
 
 class ReplayAllowance:

@@ -18,12 +18,13 @@ import numpy as np
 
 from headrace.core.columns import Columns
 from headrace.core.messages.samples import Death
-from headrace.core.samples import Span
+from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
+from headrace.stager.samples.fatal_puts import FatalPuts
 from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.sampling import DrawnShares, Thresholds, rounded, threshold_for
 from headrace.stager.samples.shapes import ShapeIndex
@@ -57,6 +58,7 @@ class UnseenBuffer:
         self.evicted_bytes = 0
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
+        self.fatal_puts = FatalPuts()
         self._chores: deque[Chore] = deque()
 
     @property
@@ -111,6 +113,8 @@ class UnseenBuffer:
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
         block.deaths = died
+        if died:
+            self.fatal_puts.note_earlier_deaths(block)
         self.schemas[put.kind] = columns.schema
         self._sieves.note_arrival(put)
         self._shares.note_arrival(put, len(span))
@@ -226,6 +230,11 @@ class UnseenBuffer:
         if not block.unseen:
             self._empty(block)
 
+    def _drop_if_fatal(self, put: PutId) -> None:
+        if self.fatal_puts.is_fatal(put):
+            blocks = [block for block in self._unseen.blocks if block.span.put == put]
+            self._begin(self._evict_all(blocks, Reason.FATAL_PUT))
+
     def drop_born_before(self, time: float, reason: Reason) -> None:
         self._begin(self._evict_all([block for block in self._unseen.blocks if block.born < time], reason))
 
@@ -248,6 +257,8 @@ class UnseenBuffer:
         if block not in self._unseen:
             self._unseen.add(block)
             self._queue_of(block).add(block)
+        if self.fatal_puts.is_fatal(block.span.put):
+            self._evict(block, Reason.FATAL_PUT)
         self._evict_overflow()
 
     def _queue_of(self, block: StoredBlock) -> UnseenQueue:

@@ -1,0 +1,95 @@
+"""Puts whose samples all kill trainers, as those of a step that is too large for their memory do.
+
+To find each such sample by three deaths of its own (deaths.py) would take hours. So a put that two trainers
+have died with, one after the other, is a *suspect*. It is served only in *trials*: one of its samples in a
+batch that has no other suspect, unless it would be alone there. A gradient that is applied with any of it clears it. If instead trainers die
+in the trials of three different samples, the rest of it is dropped.
+
+A put has one trial at a time. After a death in one it *rests*, until a gradient without it has been applied
+here, so trainers that die whatever they are served never cost a put. Each stager decides for itself.
+"""
+
+from dataclasses import dataclass, field
+
+from headrace.core.samples import PutId, Span
+from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import Draw, StoredBlock
+
+FATAL_TRIALS = 3
+MOST_NOTED = 256  # puts. The oldest are forgotten.
+
+
+@dataclass(slots=True)
+class _Case:
+    """Of a put that a trainer has died with, since it was last in an applied gradient."""
+
+    is_retried: bool = False  # it has been served since
+    is_suspect: bool = False
+    is_resting: bool = False
+    on_trial: Span | None = None  # the sample that was last tried, after a rest
+    is_out: bool = False  # that sample is still in a batch
+    failed: set[Span] = field(default_factory=set)
+
+
+class FatalPuts:
+    def __init__(self) -> None:
+        self._cases: dict[PutId, _Case] = {}
+        self.named: dict[PutId, None] = {}  # those of which samples were dropped for deaths, the latest last
+
+    def is_suspect(self, put: PutId) -> bool:
+        return bool(self._cases) and put in self._cases and self._cases[put].is_suspect
+
+    def turn(self, put: PutId) -> tuple[bool, int]:
+        """Whether its next trial should wait, and how many it has failed."""
+        case = self._cases.get(put) or _Case()
+        return case.is_resting or case.is_out, len(case.failed)
+
+    def is_fatal(self, put: PutId) -> bool:
+        return self.is_suspect(put) and len(self._cases[put].failed) >= FATAL_TRIALS
+
+    def note_death(self, draw: Draw) -> None:
+        """Call it for each fresh draw that a trainer has died with, once that is counted in its block."""
+        case = self.note_earlier_deaths(draw.block)
+        case.is_suspect |= case.is_retried
+        if draw.span == case.on_trial:
+            case.failed.add(draw.span)
+            case.is_resting, case.on_trial = True, None
+        if self.is_fatal(draw.span.put):
+            self.named[draw.span.put] = None
+
+    def note_earlier_deaths(self, block: StoredBlock) -> _Case:
+        """Those that came with a block in a handover."""
+        case = self._cases.setdefault(block.span.put, _Case())
+        counts = (count for each in block.unseen for _, _, count in deaths.counts(block.deaths, *each))
+        case.is_suspect |= max(counts, default=0) >= deaths.SERVED_APART
+        for puts in self._cases, self.named:
+            while len(puts) > MOST_NOTED:
+                del puts[next(iter(puts))]
+        return case
+
+    def note_served(self, draws: list[Draw]) -> None:
+        noted = self._noted_in(draws)
+        is_alone = len({draw.span.put for draw, case in noted if case.is_suspect}) == 1
+        for draw, case in noted:
+            case.is_retried = True
+            if case.is_suspect and is_alone and not (case.is_resting or case.is_out):
+                case.on_trial, case.is_out = draw.span, True
+
+    def note_settled(self, draws: list[Draw]) -> None:
+        """They are in no batch any more."""
+        for draw, case in self._noted_in(draws):
+            case.is_out &= case.on_trial is not None and draw.span.lo != case.on_trial.lo
+
+    def note_applied(self, draws: list[Draw]) -> None:
+        for draw, _ in self._noted_in(draws):
+            if not self.is_fatal(draw.block.span.put):
+                self._cases.pop(draw.block.span.put, None)
+        for case in self._cases.values():
+            case.is_resting = False
+
+    def _noted_in(self, draws: list[Draw]) -> list[tuple[Draw, _Case]]:
+        if not self._cases:
+            return []
+        return [
+            (draw, case) for draw in draws if draw.fresh and (case := self._cases.get(draw.block.span.put))
+        ]
