@@ -18,6 +18,7 @@ Box = tuple[int, int, int]  # origin, height, width
 MARK = np.frombuffer(bytes(b ^ 0x80 for b in b"a sample's bytes"), np.uint8)  # searched for on disk
 TILE, BUNCH, AFTER = 8, 8, 2
 GIANT_SAMPLES, GIANT_KB = 1100, 64
+ODD_SAMPLES = {"blown": 2, "deadly": 24}  # in a step, of the kinds that only an order has a rank put
 PAIRED = ("mesh", "parts")  # the kinds that have targets
 UNITS = {"u": {"unit": "V"}}
 RULES: dict[str, dict[str, Any]] = {
@@ -69,6 +70,12 @@ def giant(salt: int, step: int) -> Array:
     return array
 
 
+def odd_values(kind: str, salt: int, step: int, index: ArrayLike) -> Array:
+    x = rows(salt, step, index)[0]
+    x[:, 0, 0] = np.nan if kind == "blown" else 0
+    return x
+
+
 def boxes(step: int, many: bool) -> list[Box]:
     """One is missing now and then, one changes its size, and their order turns."""
     present = [(0, 16, 20)]
@@ -115,6 +122,11 @@ def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tu
             due = {"x": x[0], "tail": tails[0], "mark": MARK, "pad": padding(salt, step, [index], kb)[0]}
         elif kind == "giant":
             due = {"pad": padding(salt, step, [index], GIANT_KB)[0]}
+        elif kind in ODD_SAMPLES:
+            got["x"], due = (
+                got["x"].view(np.uint32),
+                {"x": odd_values(kind, salt, step, [index])[0].view(np.uint32)},
+            )
         elif kind == "parts":
             due = _bunch(salt, step, index, targets)
         else:

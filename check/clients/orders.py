@@ -9,6 +9,7 @@ import json
 import os
 import signal
 import socket
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -38,6 +39,12 @@ class Orders:
         order: Event = json.loads(path.read_text())
         path.unlink()
         return order
+
+    def await_doom(self) -> None:
+        """While the file `deadly` is there, this has the process killed."""
+        while (self._directory / "deadly").exists():
+            (self._directory / f"doomed.{self._life}").touch()
+            time.sleep(1)
 
     def _asking(self, moment: str) -> list[Path]:
         return [

@@ -2,7 +2,8 @@
 
 SIGTERM makes it finish, SIGUSR1 makes it go back to an earlier step, and SIGUSR2 makes it put a wrong
 argument. SIGHUP makes it race through short episodes, each from step 0, and then finish. The order "giant"
-makes one step larger than every buffer, and "race" takes so many steps with no pause.
+makes one step larger than every buffer, and "race" takes so many steps with no pause. "blown" and "deadly"
+add a put of that kind to so many steps.
 """
 
 import contextlib
@@ -51,6 +52,7 @@ class Rank:
         # The last step with a receipt. An interrupted put may not have been offered, so only a step before
         # this one is sure to be an earlier step to the Producer.
         self.reached = -1
+        self.odd_steps: Counter[str] = Counter()  # that are still to have a put of that kind
         self.ghosts_at: tuple[int, int] | None = None  # the origin that was last declared
         self.begin_at(job["step"])
 
@@ -133,6 +135,10 @@ class Rank:
                 self.ghosts_at = origin
             u = np.moveaxis(data.cells(salt, step, 500, np.arange(height), np.arange(width + 2)), 0, -1)
             self.put("ghosted", len(data.corners(height, width)), u=u)
+        for kind in +self.odd_steps:
+            self.odd_steps[kind] -= 1
+            n = data.ODD_SAMPLES[kind]
+            self.put(kind, n, x=data.odd_values(kind, salt, step, np.arange(n)))
         if giant:
             self.put("giant", data.GIANT_SAMPLES, pad=data.giant(salt, step))
 
@@ -178,6 +184,8 @@ class Rank:
         steps = self.job["steps"]
         while True:
             order = self.orders.take()
+            if order.get("what") in data.ODD_SAMPLES:
+                self.odd_steps[order["what"]] = order["steps"]
             with contextlib.suppress(KeyboardInterrupt):
                 self.put_step(giant=order.get("what") == "giant")
             self.made += 1

@@ -168,12 +168,14 @@ class Training:
         """Makes a batch's gradient, and returns its loss; or None, if the batch is to be skipped."""
         mix, model = self.mix, self.model
         self.column, samples = next(self.columns), self.listed(batch)
-        luck = random.random() if mix["odd"] else 1
+        luck, kinds = random.random() if mix["odd"] else 1, {sample[3] for sample in samples}
+        if "deadly" in kinds:
+            self.orders.await_doom()
         odd = (
             "skip"
             if luck < 0.01 and not mix["framework"]
             else "nan"
-            if luck < 0.02 or self.is_poisoned
+            if luck < 0.02 or self.is_poisoned or "blown" in kinds
             else None
         )
         self.is_poisoned &= odd != "nan"

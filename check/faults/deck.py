@@ -5,7 +5,19 @@ import time
 from collections.abc import Callable
 
 from check.cluster.cluster import Cluster
-from check.faults import cards, disks, grey, network, night, processes, retrains, runs, scripts, teams
+from check.faults import (
+    cards,
+    disks,
+    grey,
+    network,
+    night,
+    processes,
+    retrains,
+    runs,
+    samples,
+    scripts,
+    teams,
+)
 from check.records import now
 
 Fault = Callable[[Cluster], None]
@@ -119,6 +131,7 @@ DECKS: dict[str, dict[Fault, float]] = {
 # These are drawn only if `--faults` names them, so that each seed keeps the faults that it has always had.
 ON_REQUEST: dict[str, dict[Fault, float]] = {
     "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1},
+    "samples": {samples.rank_blows_up: 1, samples.deadly_put: 1, samples.rolling_restart: 1},
 }
 
 
@@ -127,6 +140,8 @@ def fits(c: Cluster, fault: Fault) -> bool:
     if (c.mix["framework"] or c.mix["team"]) and fault in scripts.OWN_LOOP_ONLY:
         return False
     if fault is night.all_hang and (c.mix["framework"] or c.mix["team"] or c.mix["interrupts"]):
+        return False
+    if fault is samples.deadly_put and c.mix["team"]:
         return False
     if fault in DECKS["runs"] or fault.__name__ == "detach_and_attach":
         return bool(c.mix["attached"])

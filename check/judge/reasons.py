@@ -48,6 +48,11 @@ class Causes:
         self.cramped = {put["rank"] for put in ev.puts.values() if CRAMPED & set(put["dropped"])}
         self.outages = outages(ev)
         self.blows = [each for each in self.outages if each.kind != "trainer" and not each.is_absence]
+        for e in ev.events["ended politely"]:  # such a stager hands everything on
+            own = (each for each in self.blows if (each.kind, each.node) == ("stager", e["node"]))
+            self.blows.remove(
+                min((each for each in own if each.began >= e["t"]), key=lambda each: each.began)
+            )
         self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key

@@ -2,8 +2,8 @@
 
 To find each such sample by three deaths of its own (deaths.py) would take hours. So a put that two trainers
 have died with, one after the other, is a *suspect*. It is served only in *trials*: one of its samples in a
-batch that has no other suspect, unless it would be alone there. A gradient that is applied with any of it clears it. If instead trainers die
-in the trials of three different samples, the rest of it is dropped.
+batch with no other suspect, or two if one would be alone there. A gradient that is applied with any of it
+clears it. If instead trainers die in the trials of three different samples, the rest of it is dropped.
 
 A put has one trial at a time. After a death in one it *rests*, until a gradient without it has been applied
 here, so trainers that die whatever they are served never cost a put. Each stager decides for itself.
