@@ -47,6 +47,7 @@ class Hello(Message):
 
 
 MOST_DEATHS_NOTED = 256  # for one block
+FATAL_TRIALS = 3  # see stager/samples/fatal_puts.py
 
 
 class Death(Struct, array_like=True, frozen=True):
@@ -66,6 +67,8 @@ class Block(Cargo):
     chance: Chance = 1.0  # that each sample had of being kept so far
     deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
     sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
+    # In a handover, if its put is a suspect: the samples whose trials it has failed, by their priorities.
+    failed: Annotated[tuple[Natural, ...], Meta(max_length=FATAL_TRIALS)] | None = None
 
 
 class Taken(Message):

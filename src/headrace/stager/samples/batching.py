@@ -267,7 +267,13 @@ class Batcher:
                 most = 0
             elif not (assignment and assignment.samples.last_samples):
                 most, apart, kept = 0, apart + kept, []
+        put = apart[0].span.put
+        apart.sort(key=lambda draw: draw.span.put != put)
         first, rest, _ = _first_fit(apart, lambda samples, _: samples <= most)
+        if first:  # any other fresh sample may be one that kills
+            fresh, kept = [draw for draw in kept if draw.fresh], [draw for draw in kept if not draw.fresh]
+            company, fresh = split(fresh, 0 if kept else 1)
+            kept, rest = kept + company, rest + fresh
         self._buffer.give_back(rest)
         return first + kept
 

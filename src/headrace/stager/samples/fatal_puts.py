@@ -6,16 +6,17 @@ batch with no other suspect, or two if one would be alone there. A gradient that
 clears it. If instead trainers die in the trials of three different samples, the rest of it is dropped.
 
 A put has one trial at a time. After a death in one it *rests*, until a gradient without it has been applied
-here, so trainers that die whatever they are served never cost a put. Each stager decides for itself.
+here, so trainers that die whatever they are served never cost a put. Each stager decides for itself, and a
+handover carries what its giver has found.
 """
 
 from dataclasses import dataclass, field
 
+from headrace.core.messages.samples import FATAL_TRIALS
 from headrace.core.samples import PutId, Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, StoredBlock
 
-FATAL_TRIALS = 3
 MOST_NOTED = 256  # puts. The oldest are forgotten.
 
 
@@ -28,7 +29,7 @@ class _Case:
     is_resting: bool = False
     on_trial: Span | None = None  # the sample that was last tried, after a rest
     is_out: bool = False  # that sample is still in a batch
-    failed: set[Span] = field(default_factory=set)
+    failed: set[int] = field(default_factory=set)  # those samples, by their priorities
 
 
 class FatalPuts:
@@ -52,20 +53,34 @@ class FatalPuts:
         case = self.note_earlier_deaths(draw.block)
         case.is_suspect |= case.is_retried
         if draw.span == case.on_trial:
-            case.failed.add(draw.span)
+            case.failed.add(draw.span.lo)
             case.is_resting, case.on_trial = True, None
         if self.is_fatal(draw.span.put):
             self.named[draw.span.put] = None
 
     def note_earlier_deaths(self, block: StoredBlock) -> _Case:
         """Those that came with a block in a handover."""
-        case = self._cases.setdefault(block.span.put, _Case())
+        case = self._case_of(block.span.put)
         counts = (count for each in block.unseen for _, _, count in deaths.counts(block.deaths, *each))
         case.is_suspect |= max(counts, default=0) >= deaths.SERVED_APART
+        return case
+
+    def failed(self, put: PutId) -> tuple[int, ...] | None:
+        """As in Block."""
+        return tuple(sorted(self._cases[put].failed)[:FATAL_TRIALS]) if self.is_suspect(put) else None
+
+    def note_handed_over(self, put: PutId, failed: tuple[int, ...]) -> None:
+        case = self._case_of(put)
+        case.is_resting |= not case.failed.issuperset(failed)
+        case.is_suspect, case.failed = True, case.failed.union(failed)
+        if self.is_fatal(put):
+            self.named[put] = None
+
+    def _case_of(self, put: PutId) -> _Case:
         for puts in self._cases, self.named:
             while len(puts) > MOST_NOTED:
                 del puts[next(iter(puts))]
-        return case
+        return self._cases.setdefault(put, _Case())
 
     def note_served(self, draws: list[Draw]) -> None:
         noted = self._noted_in(draws)

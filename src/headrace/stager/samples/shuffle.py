@@ -497,6 +497,8 @@ class Shuffler:
             event_buffer.drop(block.span, nbytes, Reason.TOO_LARGE)  # its sender has more room
             event_buffer.counts["holding"] -= len(block.span)
         elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
+            if block.failed is not None:
+                self.buffer.note_suspect(block.span.put, block.failed)
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
@@ -555,6 +557,7 @@ class Shuffler:
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
+                block.failed = self.buffer.fatal_puts.failed(stored.span.put)
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:

@@ -230,6 +230,12 @@ class UnseenBuffer:
         if not block.unseen:
             self._empty(block)
 
+    def note_suspect(self, put: PutId, failed: tuple[int, ...]) -> None:
+        """Call it before a block of that put is added, from another stager."""
+        if not self.fatal_puts.is_fatal(put):
+            self.fatal_puts.note_handed_over(put, failed)
+            self._drop_if_fatal(put)
+
     def _drop_if_fatal(self, put: PutId) -> None:
         if self.fatal_puts.is_fatal(put):
             blocks = [block for block in self._unseen.blocks if block.span.put == put]
