@@ -331,7 +331,7 @@ def story(
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
         staging=StagingSettings(
-            unseen_mb=0.25, group_size=group_size, **{"reservoir_mb": 0.25} | (staging or {})
+            group_size=group_size, **{"unseen_mb": 0.25, "reservoir_mb": 0.25} | (staging or {})
         ),
         drops=DropSettings(max_age_s=max_age_s),
         training=TrainingSettings(

@@ -44,6 +44,15 @@ def test_a_rolling_restart_loses_and_forgets_nothing(homes, group_size, put_samp
         assert dropped.keys() <= {"keep_rate", "thinned", "buffer_full", "run_ended"}
 
 
+def test_arrears_are_handed_over_too_though_the_others_have_stock_enough():
+    with story(homes=(0, 1), put_samples=200, staging={"unseen_mb": 50.0}) as run:
+        run.wait(3)
+        buffer = run.site.posts["stager-1"].program._shuffler.buffer
+        buffer.set_apart(run.now)
+        assert buffer.arrears_bytes
+        assert end_politely(run, "stager-1") < 2 and not buffer.ready
+
+
 def test_a_trainer_that_stands_with_a_batch_does_not_hold_it_up():
     with story() as run:
         run.keep_busy("trainer-1", 20.0, "during")

@@ -298,7 +298,7 @@ class Uplink(Receiver):
     @property
     def is_in_touch(self) -> bool:
         """Whether any link is up by which assignments can come."""
-        return bool(self._layouts) or not all(relay.closed for relay in self._relays)
+        return bool(self._layouts.keys() - self._resting) or not all(relay.closed for relay in self._relays)
 
     def accept_keeper(self, link: Link) -> None:
         relay: GroupRelay = GroupRelay(

@@ -80,3 +80,4 @@ class Taken(Message):
     credit: Natural = 1 << 30
     crowded: bool = False  # feeders hold all of the stager's places, so others may be waiting for one
     most_bytes: Natural = 0  # of a block, for the sake of staging.memory_mb; 0 for any size
+    room: Natural = 0  # as `window`, for a stager that is about to end: it need not keep the stock even

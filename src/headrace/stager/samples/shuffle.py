@@ -129,7 +129,9 @@ class Inlet(Receiver):
         credit = 0 if self._view.is_leaving else self._shuffler.gate.credit
         most_bytes = self._view.most_sample_bytes
         most_bytes = int(most_bytes) if math.isfinite(most_bytes) else 0
-        self.link.send(Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes))
+        self.link.send(
+            Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes, self._shuffler.room)
+        )
 
 
 @dataclass(slots=True)
@@ -196,7 +198,8 @@ class Outlet(Receiver):
             self._view.event_buffer.note_passed(Held(span, hop, self._peer))
             self._view.event_buffer.note_sent(len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
-        self._window, self._credit = message.window, message.credit
+        self._window = message.room if self._view.is_leaving else message.window
+        self._credit = message.credit
         if not (self._credit or self.unanswered):
             self.close()
         self._on_room()
@@ -252,9 +255,18 @@ class Shuffler:
         return self.buffer.ready + self.buffer.served + self.passing_samples + queued
 
     @property
+    def _free_bytes(self) -> float:
+        return max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
+
+    @property
+    def room(self) -> int:
+        """As in Taken."""
+        return math.ceil(self._free_bytes / PARTNERS)
+
+    @property
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
-        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
+        free = self._free_bytes
         if level_bytes := self._bytes_for(self._stocking.level_s):
             lacking = max(0.0, level_bytes - self.stock_bytes)
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
@@ -292,6 +304,9 @@ class Shuffler:
     def turn_senders_away(self) -> None:
         for inlet in list(self._inlets.values()):
             inlet.turn_away()
+        for outlet in self._outlets.values():
+            if not outlet.unanswered:  # a new link's first answer says how much room there is
+                outlet.close()
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -449,6 +464,13 @@ class Shuffler:
                 outlet.waiting_since = self._view.clock()
         self._shuffle()
 
+    def _on_room(self) -> None:
+        """A stager that is about to end cannot wait for the next tick."""
+        view = self._view
+        self._shuffle()
+        if view.is_leaving and view.assignment and not (view.event_buffer.full or self.buffer.is_busy):
+            self._hand_over(view.assignment.samples.handovers.get(view.me, []), keep_bytes=-1)
+
     def _reassure_feeders(self) -> None:
         for inlet in list(self._inlets.values()):
             inlet.reassure()
@@ -487,7 +509,7 @@ class Shuffler:
 
     def _outlet(self, peer: int) -> Outlet:
         if peer not in self._outlets:
-            self._outlets[peer] = Outlet(self._view, peer, self._shuffle)
+            self._outlets[peer] = Outlet(self._view, peer, self._on_room)
         return self._outlets[peer]
 
     def _keep(self, arrival: Arrival) -> None:
