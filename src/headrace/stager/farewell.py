@@ -8,6 +8,8 @@ It ends at once where there is nobody to take anything: when the run is closing,
 they have when a launcher ends everything.
 """
 
+from collections.abc import Callable
+
 from headrace.stager.past.sharing import Giver
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.trainers import Trainers
@@ -15,15 +17,21 @@ from headrace.stager.view import View
 
 
 class Farewell:
-    def __init__(self, view: View, shuffler: Shuffler, trainers: Trainers, giver: Giver) -> None:
+    def __init__(
+        self, view: View, shuffler: Shuffler, trainers: Trainers, giver: Giver, on_ready: Callable[[], None]
+    ) -> None:
+        self._on_ready = on_ready
         self._view, self._shuffler, self._trainers, self._giver = view, shuffler, trainers, giver
         self._began_at, self._has_bequeathed = view.clock(), False
         view.begin_leaving()
         shuffler.turn_senders_away()
         trainers.take_batches_back()
 
-    def is_over(self, is_in_touch: bool) -> bool:
-        """Call it on each tick."""
+    def tick(self, is_in_touch: bool) -> None:
+        if self._is_over(is_in_touch):
+            self._on_ready()
+
+    def _is_over(self, is_in_touch: bool) -> bool:
         view, shuffler = self._view, self._shuffler
         waited = (view.clock() - self._began_at) / view.config.run.lost_after_s
         if not (is_in_touch and view.assignment) or view.closing or waited > 1:

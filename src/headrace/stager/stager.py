@@ -262,7 +262,8 @@ class Stager(Receiver):
         if view.clock() >= self._events_due_at:
             self._events_due_at = view.clock() + max(EVENTS_EVERY_S, len(view.members) / EVENT_BATCHES_PER_S)
             self._uplink.send_event_batches(self._sampler.read())
-        self._leave_if_ready()
+        if self._farewell:
+            self._farewell.tick(self._uplink.is_in_touch)
 
     def _warm(self, has_shrunk: bool) -> None:
         """Touch memory before it is needed, or page faults would slow a run's first rounds several times.
@@ -413,13 +414,8 @@ class Stager(Receiver):
 
     def leave(self, on_ready: Callable[[], None]) -> None:
         """Hands on what it holds. Then `on_ready` is to end the process."""
-        self._on_ready = on_ready
-        self._farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver)
-        self._leave_if_ready()
-
-    def _leave_if_ready(self) -> None:
-        if self._farewell and self._farewell.is_over(self._uplink.is_in_touch):
-            self._on_ready()
+        self._farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver, on_ready)
+        self._farewell.tick(self._uplink.is_in_touch)
 
     def end_at_close(self) -> None:
         self._end(expelled=False)

@@ -1,0 +1,59 @@
+# Samples that spoil gradients, and samples that kill trainers
+
+The figures are from `python -m benchmarks failures --only nan poison`: four trainers on four stagers under a threefold overload, one run each, on three cores of a very busy machine. "Before" is the commit that this work began with.
+
+## One rank puts NaN
+
+A refused gradient dropped its whole batch, and the shuffle puts every rank in most batches. In the benchmark a light rank blows up, while another has NaN for land all along, which the script masks.
+
+| | Before | After |
+|---|---|---|
+| Sound samples lost, of those used or refused | 0.42 (5,426) | 0.0014 (22) |
+| Gradients refused | 38% | 4.3% |
+| Samples used | 7,452 | 15,697 |
+| The rank is named | No | Yes |
+
+What was weighed:
+
+| Way | Why not, or why |
+|---|---|
+| Search every put at the feeder | It costs every sound run a pass over its bytes, and cannot tell land from a blow-up. |
+| Drop only the tainted samples of a refused batch, and serve the rest again | No sound sample is lost, but just as many gradients are. Under overload that is the same loss by another name. It is the first half of what was built. |
+| After a few refusals, drop a rank's tainted samples as they arrive | It wastes no gradient, but drops samples untried. A spell of refusals for another cause would then cost an ocean model its coast for good. |
+| Suspect a field, and not a rank | It scales better with many bad ranks, but cannot tell one rank's land from another's blow-up in the same field. |
+| **Serve a suspect's tainted samples in batches of their own** | Chosen. Every drop is of a sample whose own gradient was refused, so the judges needed no change. It costs the gradients that those samples fill: the 4.3% above. |
+
+The guilty have no queue of their own. They are drawn, given back and drawn again until they outnumber the rest of a draw, so memory, thinning, handovers and the drain treat them like any others.
+The first refusal changes no later batch, or each stray overflow in an ocean model would have cost a trial for every rank in the batch.
+
+A score works the same way, with the parts of one evaluation as the trials. A part is blamed only if another is finite, or else overflowed weights would empty the held-out reservoir of its land.
+
+Left open, and not measured:
+- Each bad rank costs each stager two refusals and a trial. With hundreds of bad ranks among thousands that is hundreds of gradients, and a sound sample that meets three of them is dropped.
+- A replay from an earlier job, whose NaN that job's script masked and this one's does not, still gets its batches refused.
+- A stager that has found no rank guilty, such as one with no trainer, saves that rank's held-out samples. The next job's scores leave them out.
+
+## One step's samples kill their trainers
+
+Every sample of the heaviest rank's step 25 gets its trainer killed. Before, the run never recovered: each sample needed three deaths of its own, and its trial had other killers beside it, so that sound samples were convicted too.
+
+| Rule | Deaths | Versions undone | Sound samples dropped | Was it over within the 62 s? |
+|---|---|---|---|---|
+| Before | 25 | 64 | 6 of 13 | No |
+| Drop a put once two of its samples were fatal | 16 | 126 | 0 of 286 | No: the last death was after 68 s |
+| Count trials for the put, whichever sample they have | 17 | 54 | 1 of 5 | The last death was after 49 s, with the put not dropped |
+| **The same, with pure trials, and with handovers that carry the count** | 8 | 51 | 0 of 286 | Yes, after 16 s |
+| Target | 4 | 0 | | |
+
+Wrong guesses, all found in the simulator (`tests/protocol/test_fatal_put.py`):
+- That a dead trainer's samples come straight back. The next batch mostly has others of the put, so a lone trainer died 11 times before two samples had three deaths each. Counting for the put made that 5.
+- That any applied gradient can end a put's rest. The batch before the trial ended it, the trial was replaced before it had failed, and three trainers died 117 times.
+- That something else can always be served. After a restore the reservoir may be empty. A stager now serves nothing until the next put, unless the run is draining.
+
+Three trials are needed, where two would have given a lone trainer the target of four deaths. With two, one sample that kills and one unrelated kill would cost a whole put.
+
+**Both targets are missed, and no rule about samples can meet them here.** The shuffle brings the put to every node in one round: the first four deaths came within 1.0 s in every run. That is the whole allowance of deaths, and every replica.
+
+What would:
+- **For the versions:** load the last checkpoint, and apply the stagers' log of updates to it. The log already holds 256 updates of a small model. It changes when the leader restores (`protocol/recovery/restores.py`), needs a bound in case an update is what kills, and changes every test that counts on a restore. It was not tried.
+- **For the deaths:** tell all stagers of a suspect at the first death, and try it on one. That still leaves the first wave, and would hold back all recent puts whenever two trainers are killed together. It was not tried.
