@@ -10,26 +10,26 @@ they have when a launcher ends everything.
 
 from collections.abc import Callable
 
+from headrace.stager.control import Uplink
 from headrace.stager.past.sharing import Giver
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.trainers import Trainers
-from headrace.stager.view import View
+from headrace.stager.view import TICK_S, View
 
 
 class Farewell:
-    def __init__(
-        self, view: View, shuffler: Shuffler, trainers: Trainers, giver: Giver, on_ready: Callable[[], None]
-    ) -> None:
-        self._on_ready = on_ready
+    def __init__(self, view: View, shuffler: Shuffler, trainers: Trainers, giver: Giver) -> None:
         self._view, self._shuffler, self._trainers, self._giver = view, shuffler, trainers, giver
         self._began_at, self._has_bequeathed = view.clock(), False
         view.begin_leaving()
         shuffler.turn_senders_away()
         trainers.take_batches_back()
 
-    def tick(self, is_in_touch: bool) -> None:
-        if self._is_over(is_in_touch):
-            self._on_ready()
+    def watch(self, uplink: Uplink, on_ready: Callable[[], None]) -> None:
+        if self._is_over(uplink.is_in_touch):
+            on_ready()
+        else:  # a launcher that ends everything must not wait a whole tick
+            self._view.host.after(TICK_S / 10, lambda: self.watch(uplink, on_ready))
 
     def _is_over(self, is_in_touch: bool) -> bool:
         view, shuffler = self._view, self._shuffler

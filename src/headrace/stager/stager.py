@@ -102,7 +102,6 @@ class Stager(Receiver):
         self._sampler = MetricsSampler(view, self._shuffler, self.trainers.server.batcher)
         self._intake = IntakeMeter()
         self._idle_memory = IdleMemory(view)
-        self._farewell: Farewell | None = None
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
         self._events_due_at = 0.0
@@ -262,8 +261,6 @@ class Stager(Receiver):
         if view.clock() >= self._events_due_at:
             self._events_due_at = view.clock() + max(EVENTS_EVERY_S, len(view.members) / EVENT_BATCHES_PER_S)
             self._uplink.send_event_batches(self._sampler.read())
-        if self._farewell:
-            self._farewell.tick(self._uplink.is_in_touch)
 
     def _warm(self, has_shrunk: bool) -> None:
         """Touch memory before it is needed, or page faults would slow a run's first rounds several times.
@@ -414,8 +411,8 @@ class Stager(Receiver):
 
     def leave(self, on_ready: Callable[[], None]) -> None:
         """Hands on what it holds. Then `on_ready` is to end the process."""
-        self._farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver, on_ready)
-        self._farewell.tick(self._uplink.is_in_touch)
+        farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver)
+        farewell.watch(self._uplink, on_ready)
 
     def end_at_close(self) -> None:
         self._end(expelled=False)

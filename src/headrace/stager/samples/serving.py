@@ -48,7 +48,7 @@ class BatchServer:
         view, buffer, now = self._view, self._buffer, self._view.clock()
         if not buffer.ready:
             self._empty_at = now
-        if view.assignment is None or view.closing or view.is_leaving or view.event_buffer.full:
+        if view.assignment is None or view.closing or view.event_buffer.full:
             return
         sessions, self._awaits_a_shape = list(sessions), False
         self.batcher.shortlist.trainers = max(1, len(sessions))

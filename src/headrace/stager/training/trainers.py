@@ -307,6 +307,8 @@ class Trainers(Receiver):
                 self._take_back(batch)
 
     def serve_batches(self) -> None:
+        if self._view.is_leaving:
+            return
         for session, served in self.server.serve(self.sessions.values()):
             self.step(session, served)
 
