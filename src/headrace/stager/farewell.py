@@ -17,7 +17,7 @@ from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
 
 
-class Farewell:
+class Parting:
     def __init__(self, view: View, shuffler: Shuffler, trainers: Trainers, giver: Giver) -> None:
         self._view, self._shuffler, self._trainers, self._giver = view, shuffler, trainers, giver
         self._began_at, self._has_bequeathed = view.clock(), False

@@ -29,7 +29,7 @@ from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, want
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
-from headrace.stager.farewell import Farewell
+from headrace.stager.farewell import Parting
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
 from headrace.stager.past.carry_over import CarryOver
@@ -411,8 +411,8 @@ class Stager(Receiver):
 
     def leave(self, on_ready: Callable[[], None]) -> None:
         """Hands on what it holds. Then `on_ready` is to end the process."""
-        farewell = Farewell(self.view, self._shuffler, self.trainers, self._carry_over.giver)
-        farewell.watch(self._uplink, on_ready)
+        parting = Parting(self.view, self._shuffler, self.trainers, self._carry_over.giver)
+        parting.watch(self._uplink, on_ready)
 
     def end_at_close(self) -> None:
         self._end(expelled=False)
