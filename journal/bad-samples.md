@@ -26,7 +26,7 @@ What was weighed:
 The guilty have no queue of their own. They are drawn, given back and drawn again until they outnumber the rest of a draw, so memory, thinning, handovers and the drain treat them like any others.
 The first refusal changes no later batch, or each stray overflow in an ocean model would have cost a trial for every rank in the batch.
 
-A score works the same way, with the parts of one evaluation as the trials. A part is blamed only if another is finite, or else overflowed weights would empty the held-out reservoir of its land.
+A score works the same way, with the parts of one evaluation as the trials. A part is blamed only if another is finite, or else overflowed weights would empty the held-out reservoir of its land. If every part is tainted and fails, there is no score, unless a panel fails too and so shows that the weights are at fault.
 
 Left open, and not measured:
 - Each bad rank costs each stager two refusals and a trial. With hundreds of bad ranks among thousands that is hundreds of gradients, and a sound sample that meets three of them is dropped.

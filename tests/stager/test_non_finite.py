@@ -24,6 +24,7 @@ from headrace.stager.samples.non_finite import Strikes, taints
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.spoilt_scores import SpoiltScores
+from headrace.watch import diagnosis
 from tests.protocol.rig import filled
 
 SCHEMA = encode_schema([("x", np.dtype("f4"), (2,), False)])
@@ -151,11 +152,11 @@ def held_in(reservoir):
     return [Draw(block, lo, hi, False) for block in reservoir.blocks for lo, hi in block.seen]
 
 
-def evaluate(spoilt, draws, has_overflowed=False):
+def evaluate(spoilt, draws, has_overflowed=False, panel=()):
     """The samples that count in the score."""
     batches = spoilt.apart([draws]) if (apart := spoilt.keeps_apart) else [draws]
     losses = [math.nan if has_overflowed or spoils(batch) else 1.0 for batch in batches]
-    sound = spoilt.sound(batches, losses, apart)
+    sound = spoilt.sound(batches, [*losses, *panel], apart)
     return [draw for batch, counts in zip(batches, sound, strict=True) if counts for draw in batch]
 
 
@@ -169,12 +170,25 @@ def test_a_score_leaves_out_only_the_samples_that_spoil_it():
     assert len(values_in(spoilt.less_the_guilty(draws))) == 8
 
 
-@pytest.mark.parametrize("samples", [[LAND, SOUND], [LAND, LAND]])
-def test_weights_that_overflow_count_against_their_score_and_not_against_masked_samples(samples):
+def test_samples_that_all_spoil_it_give_no_score():
+    spoilt = SpoiltScores(held_out := HeldOutReservoir(1e9, Random(0)), Strikes())
+    draws = [keep(held_out, 0, 0, [BAD, BAD])]
+    assert evaluate(spoilt, draws) == evaluate(spoilt, draws) == evaluate(spoilt, draws, panel=[1.0]) == []
+
+
+def test_status_names_the_ranks_from_the_one_that_was_first():
+    named = [((9, 1, "k"),), ((7, 3, "k"), (8, 1, "k"))]
+    nodes = {at: SimpleNamespace(metrics=SimpleNamespace(non_finite=each)) for at, each in enumerate(named)}
+    found = diagnosis._refused(SimpleNamespace(current=SimpleNamespace(nodes=nodes), count=lambda _: 5))
+    assert found.what == "rank 3 and rank 1 put NaN or infinity" and "at step 7" in found.evidence
+
+
+@pytest.mark.parametrize(("samples", "panel"), [([LAND, SOUND], ()), ([LAND, LAND], [math.nan])])
+def test_weights_that_overflow_count_against_their_score_and_not_against_masked_samples(samples, panel):
     spoilt = SpoiltScores(held_out := HeldOutReservoir(1e9, Random(0)), Strikes())
     draws = [keep(held_out, rank, 0, samples) for rank in range(3)]
     evaluate(spoilt, draws, has_overflowed=True)
-    assert len(values_in(evaluate(spoilt, draws, has_overflowed=True))) == held_out.samples == 6
+    assert len(values_in(evaluate(spoilt, draws, True, panel))) == held_out.samples == 6
     assert len(values_in(evaluate(spoilt, draws))) == 6 and not spoilt.keeps_apart
 
 

@@ -50,4 +50,3 @@ def test_its_samples_reach_no_statistic_score_or_save(tmp_path):
             [columns.data.view("f4").reshape(-1, 2) for _, columns, _ in SampleReader(file)]
         )
     assert np.isnan(saved).any(axis=0).tolist() == [True, False]
-    assert "rank 2 puts NaN" in headrace.overview(tmp_path)["verdict"]["sentence"]

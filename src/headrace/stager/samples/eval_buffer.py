@@ -242,7 +242,7 @@ class EvalBuffer:
     def _sound_results(self, lent: _Lent, message: EvalLoss) -> list[tuple[float, Means]]:
         """Takes the batches that their samples have spoilt out of `lent`. Empty if that leaves no score."""
         drawn, samples = len(lent.batches), count_of(lent.draws)
-        sound = self.spoilt.sound(lent.batches, [loss for loss, _ in message.results[:drawn]], lent.is_sorted)
+        sound = self.spoilt.sound(lent.batches, [loss for loss, _ in message.results], lent.is_sorted)
         lent.batches, lent.to_keep = list(compress(lent.batches, sound)), sum(sound[: lent.to_keep])
         lent.places = round(lent.places * count_of(lent.draws) / samples)
         return [*compress(message.results, sound), *message.results[drawn:]] if any(sound) else []

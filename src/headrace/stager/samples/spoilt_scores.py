@@ -33,19 +33,21 @@ class SpoiltScores:
         return [part for clean, bad in map(sort_out, batches) for part in (clean, *bad.values()) if part]
 
     def sound(self, batches: list[list[Draw]], losses: list[float], were_apart: bool) -> list[bool]:
-        """Which batches count in the score. None does, if it cannot be told what has spoilt it."""
-        passed = [math.isfinite(loss) for loss in losses]
+        """Which batches count in the score. None does, if it cannot be told what has spoilt it.
+
+        Any further losses are on a panel's samples, which have had finite ones before.
+        """
+        finite = [math.isfinite(loss) for loss in losses]
+        passed, panel = finite[: len(batches)], finite[len(batches) :]
         if all(passed) and not were_apart:
             return passed
         tainted = [sort_out(batch)[1] for batch in batches]
         failed = [each for each, has_passed in zip(tainted, passed, strict=True) if not has_passed]
-        if not all(failed):  # the weights are at fault
+        if not (all(failed) and all(panel)):  # the weights are at fault
             return [True] * len(batches)
-        if not were_apart:
+        if not (were_apart and any(passed)):
             self._is_wary = True
             return [False] * len(batches)
-        if not any(passed):
-            return [not all(each.keys() <= self.guilty.keys() for each in failed)] * len(batches)
         for each, has_passed in zip(tainted, passed, strict=True):
             for source in each if has_passed else ():
                 self._is_wary = False
