@@ -29,6 +29,7 @@ from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, want
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
+from headrace.stager.farewell import Parting
 from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
 from headrace.stager.past.carry_over import CarryOver
@@ -98,9 +99,7 @@ class Stager(Receiver):
         self._followers = FollowerLinks(view, self.trainers, self._donor.machine, self._shuffler.eval_buffer)
         self._joiner = JoinerLinks(view, self._log, self.trainers, self._donor)
         self._updates: UpdateLinks = UpdateLinks(view, self._log, self.trainers, self._joiner.machine)
-        self._sampler = MetricsSampler(
-            view, self._shuffler.buffer, self._shuffler.gate, self.trainers.server.batcher
-        )
+        self._sampler = MetricsSampler(view, self._shuffler, self.trainers.server.batcher)
         self._intake = IntakeMeter()
         self._idle_memory = IdleMemory(view)
         self._statuses = 0
@@ -167,6 +166,7 @@ class Stager(Receiver):
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
             is_empty = self._shuffler.close()
+            self._shuffler.eval_buffer.spoilt.sweep(self._shuffler.buffer.reservoir)
             self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
             is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
@@ -248,7 +248,9 @@ class Stager(Receiver):
         self._followers.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
-            self._shuffler.tick(idle=not self.trainers.active(), pause_s=self._intake.pauses.usual_s)
+            self._shuffler.tick(
+                idle=view.is_leaving or not self.trainers.active(), pause_s=self._intake.pauses.usual_s
+            )
         waiting_bytes = self.trainers.server.waiting_bytes(active := self.trainers.active())
         self._intake.tick(view.clock(), len(active), buffer.used_bytes, waiting_bytes)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
@@ -398,12 +400,19 @@ class Stager(Receiver):
                 intake=self._intake.rate,
                 pause_s=self._intake.pauses.usual_s,
                 demand_weight=demand_weight(
-                    sum(session.supply.scale for session in active), max(0.0, 1 - fill)
+                    sum(session.supply.scale for session in active),
+                    0.0 if view.is_leaving else max(0.0, 1 - fill),
                 ),
+                is_leaving=view.is_leaving,
             ),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.catch_up.lacks)
+
+    def leave(self, on_ready: Callable[[], None]) -> None:
+        """Hands on what it holds. Then `on_ready` is to end the process."""
+        parting = Parting(self.view, self._shuffler, self.trainers, self._carry_over.giver)
+        parting.watch(self._uplink, on_ready)
 
     def end_at_close(self) -> None:
         self._end(expelled=False)
