@@ -500,6 +500,10 @@ def keeper(
     hold: Annotated[
         Path | None, Option(metavar="FILE", help="While it exists, finished ranks do not end the stream.")
     ] = None,
+    replace_at: Annotated[
+        str | None,
+        Option(metavar="HOST:PORT", help="Replace that keeper, which is gone for good, and listen here."),
+    ] = None,
 ) -> None:
     """Decide versions, and keep the ledger and checkpoints."""
     from headrace.keeper.service import run_keeper
@@ -508,7 +512,7 @@ def keeper(
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
     _allow_descriptors()
-    run_keeper(run, index, resume, hold)
+    run_keeper(run, index, resume, hold, replace_at)
 
 
 @app.command(rich_help_panel=ROLES)

@@ -12,6 +12,7 @@ from headrace.core.messages import (
     FeederJoin,
     FileChunk,
     Heartbeat,
+    KeeperView,
     Knock,
     LeaderReach,
     Message,
@@ -24,6 +25,7 @@ from headrace.core.messages import (
     WantDonor,
     WantFile,
     WantTrace,
+    WhoKeeps,
 )
 from headrace.core.messages.keepers import KeeperCopy, KeeperTrouble
 from headrace.core.settings.config import Config
@@ -87,12 +89,16 @@ class Keeper(Receiver):
         closed_here: tuple[EarlierRun, ...] = (),
         place: DiskPlace | None = None,
         store_votes: Callable[[], bool] = lambda: True,
+        send_view: Callable[[Link, KeeperView], None] = lambda link, _: link.close(),
+        is_replacement: bool = False,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
         One that is started `by_hand` on a closed run, and not to `resume` it, may be there to be read.
         """
         self._compactor, self._store_waiting = compactor, store_waiting
+        self._send_view = send_view
+        self.is_catching_up = is_replacement  # until its copy has once been whole
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s, closed_here)
@@ -170,6 +176,10 @@ class Keeper(Receiver):
             case Knock():
                 link.send(message)
                 link.finish()
+            case WhoKeeps():
+                leads = bool(self.leader and not self.leader.ended) and not self._knows_of_a_close
+                hears = tuple(self._peers.fresh())
+                self._send_view(link, KeeperView(self._peers.index, leads, self.pointer.serial, hears))
             case Farewell() if len(self._awaiting_farewell) < MOST_FAREWELLS and not self._knows_of_a_close:
                 self._awaiting_farewell.add(link)
                 link.send(Knock())
@@ -204,6 +214,8 @@ class Keeper(Receiver):
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
         self._room.tick(self._history.ruined)
+        if self.is_catching_up and self._peers.machine.has_caught_up:
+            self.is_catching_up = not self._has_all_files()
         leader = self.leader
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
@@ -221,6 +233,8 @@ class Keeper(Receiver):
             trouble = "disk_hung"
         elif self._disk.is_failing() or self._room.is_full:
             trouble = "disk_full"
+        elif self.is_catching_up:
+            trouble = "catching_up"
         elif not self._store_votes():
             trouble = "etcd_down"
         newest = sorted(self._disk.checkpoints(), key=lambda file: file.number)[-CHECKPOINTS_TOLD:]
@@ -239,11 +253,10 @@ class Keeper(Receiver):
             self._history.check_again()
         is_noted = (noted.segment, noted.archive) == (pointer.segment, pointer.archive)
         looked = self._repair.has_looked(since=self._closed_at)
-        return (
-            is_noted
-            and looked
-            and all(part.caught_up for part in (self._repair, self._history, self._ledger))
-        )
+        return is_noted and looked and self._has_all_files()
+
+    def _has_all_files(self) -> bool:
+        return all(part.caught_up for part in (self._repair, self._history, self._ledger))
 
     def _step(self, event: ElectionEvent) -> None:
         for effect in self._election.step(event, self._peers.clock()):

@@ -120,6 +120,8 @@ class PeerLinks(Receiver):
     def _send_heartbeats(self) -> None:
         self._sent_at = self._host.now()
         heartbeat = self.machine.heartbeat(self._sent_at, self._worked_s(), self.own_copy())
+        if heartbeat.copy.trouble == "catching_up":  # so that no commit counts on this disk's note yet
+            heartbeat.noted = 0
         for link in self._links.values():
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(heartbeat)

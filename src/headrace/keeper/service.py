@@ -31,6 +31,7 @@ from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
+from headrace.keeper.replacing import Registrar, take_place
 from headrace.ledger.source import Source
 from headrace.ring.endings import note_opening
 from headrace.storage.closed_runs import closed_here, note_close
@@ -41,6 +42,7 @@ from headrace.storage.etcd.move import check_not_moved
 from headrace.storage.etcd.process import EtcdSupervisor
 from headrace.storage.identity import (
     check_identity,
+    check_not_replaced,
     high_water,
     is_outdated,
     note_high_water,
@@ -50,6 +52,7 @@ from headrace.storage.identity import (
 from headrace.storage.sample_files import Folder
 from headrace.storage.volumes import place_of
 from headrace.transport.host import RealHost
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.keepers import Replies
 from headrace.transport.logs import start_logging
 
@@ -76,8 +79,13 @@ def _check_held(run: Run, index: int, directory: Path, held: os.stat_result) -> 
     raise HeadraceError(REPLACED.format(run.keeper_directory(index)))
 
 
-def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = None) -> None:
-    """While the file `hold` exists, the stream does not end just because every rank has finished."""
+def run_keeper(
+    run: Run, index: int, resume: int | None, hold: Path | None = None, replace_at: str | None = None
+) -> None:
+    """While the file `hold` exists, the stream does not end just because every rank has finished.
+
+    With `replace_at`, it takes the place of a keeper that is gone, and listens at that address.
+    """
     keepers = run.config.run.keepers
     if not 0 <= index < len(keepers):
         raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
@@ -89,8 +97,12 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
         own = PinnedRun.around(run, index)
         _check_held(run, index, own.home, held)
         check_not_moved(run, index)
+        if replace_at is None:
+            check_not_replaced(run, index)
         check_identity(run, index)
         check_settled(run)
+        if replace_at is not None:
+            take_place(own, index, replace_at)
         record_identity(own, index)  # a keeper whose disk is full must still start
         note_home(own.home)
         with suppress(OSError):
@@ -121,6 +133,7 @@ def _serve(
         sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")
     # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
     store = EtcdClient(own, index, world)
+    registrar = Registrar(own, world, store.follow_replacements)
     compactor = CompactorProcess(run, index, world)
     keeper = Keeper(
         world,
@@ -141,10 +154,12 @@ def _serve(
         closed_here=closed_here(run),
         place=place_of(own.home),
         store_votes=lambda: member.votes,
+        send_view=registrar.answer,
+        is_replacement=keeper_addresses(run).was_replaced(index),
     )
     world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))
-    world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
+    world.listen(registrar.address, keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
     if hold is None:  # a launcher ends its own
@@ -153,6 +168,7 @@ def _serve(
     _note_resumes(run, world, keeper)
     ask_to_be_spared(world, keeper.stays_for_a_reader)
     member.heed_witnesses(keeper.lacking_commit)
+    _watch_joining(world, keeper, member)
     member.start()
     try:
         world.run()
@@ -166,6 +182,15 @@ def _serve(
         os._exit(INCOMPLETE if failure else 0)
     if failure:
         sys.exit(INCOMPLETE)
+
+
+def _watch_joining(world: RealHost, keeper: Keeper, member: EtcdSupervisor) -> None:
+    if member.refusal:
+        sys.exit(member.refusal)
+    member.may_vote = not keeper.is_catching_up
+    world.after(
+        LOOK_EVERY_S if member.votes else MARK_LOOK_EVERY_S, lambda: _watch_joining(world, keeper, member)
+    )
 
 
 def _why_not_done(run: Run, index: int, keeper: Keeper) -> str:

@@ -21,7 +21,7 @@ from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
 from headrace.storage.etcd.own_network import move_in_own_network, needs_own_network
 from headrace.storage.etcd.recovery import startup_state_on_disk
-from headrace.storage.etcd.settings import peer_addresses
+from headrace.storage.etcd.settings import peer_address, peer_addresses
 from headrace.storage.identity import (
     check_directories,
     check_keeper_count,
@@ -32,6 +32,7 @@ from headrace.storage.identity import (
     unused_mark,
     was_founded,
 )
+from headrace.transport.keeper_addresses import keeper_addresses
 
 FORMER_FILE = "former-keepers.json"
 
@@ -53,6 +54,8 @@ def former_keepers(run: Run) -> dict[str, int]:
         former = msgspec.json.decode(path.read_bytes(), type=dict[str, int]) if path.exists() else {}
     except (OSError, msgspec.MsgspecError) as error:
         raise HeadraceError(f"Cannot read {path} ({error}): put it back, or delete it.") from None
+    (addresses := keeper_addresses(run)).read_notes()
+    former |= addresses.ever_used()
     return former | {address: index for index, address in enumerate(run.config.run.keepers)}
 
 
@@ -63,7 +66,7 @@ def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
     """
     everyone = range(len(run.config.run.keepers))
     was_edited = any(has_other_keepers(run, index) for index in everyone)
-    is_repeated = tuple(keepers) == run.config.run.keepers and not was_edited
+    is_repeated = tuple(keepers) == keeper_addresses(run).current and not was_edited
     if is_repeated or any(moving_mark(run, index).exists() for index in everyone):
         return
     begun = [index for index in everyone if startup_state_on_disk(run, index).has_history]
@@ -98,7 +101,12 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         for index, address in enumerate(keepers):
             if former.setdefault(address, index) != index:
                 raise HeadraceError(f"{address} was keeper {former[address]}'s address: choose another port.")
-        known = {peer_addresses(_at(run, [address]))[0]: index for address, index in former.items()}
+            if keeper_addresses(run).is_retired(address):
+                raise HeadraceError(
+                    f"Keeper {index} was replaced, and {address} is not used again: give "
+                    f"{keeper_addresses(run).locate(address)}, or choose another port."
+                )
+        known = {peer_address(address): index for address, index in former.items()}
         move = move_in_own_network if begun and count > 1 and needs_own_network(known) else move_members
         _write(run.directory / FORMER_FILE, json.dumps(former).encode())
         here = _at(run, exits.enter_context(free_keepers(len(keepers))))

@@ -25,6 +25,7 @@ from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.records import CommitPointer, Phase
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
+from headrace.transport.keeper_addresses import keeper_addresses
 
 IDENTITY_FILE = "identity.json"
 BEGUN_FILE = "begun"  # left by `headrace move`, and by a Slurm job
@@ -50,7 +51,7 @@ class HighWaterMark(msgspec.Struct, frozen=True):
 
 def record_identity(run: Run, index: int) -> bool:
     """The caller holds that keeper's lock. False if the disk fails."""
-    identity = Identity(FORMAT, run.config.run.id, run.config.run.keepers)
+    identity = Identity(FORMAT, run.config.run.id, keeper_addresses(run).current)
     known = _identity_in(run, index)
     if known and not identity.id:
         identity = msgspec.structs.replace(identity, id=known.id)
@@ -69,8 +70,34 @@ def check_identity(run: Run, index: int) -> None:
     _check_belongs(run, index, known)
     _check_archive(run.keeper_directory(index))
     # With another list, etcd would find no quorum, or go on listing a member that never comes back.
-    if known.keepers != run.config.run.keepers:
+    if _at_present(run, known) != keeper_addresses(run).current:
         raise _other_keepers(run, known)
+
+
+def check_not_replaced(run: Run, index: int) -> None:
+    if _is_a_predecessors(run, index):
+        raise HeadraceError(was_replaced(run, index))
+
+
+def was_replaced(run: Run, index: int) -> str:
+    return (
+        f"Keeper {index} has been replaced by one at {keeper_addresses(run).current[index]}: leave this one "
+        "stopped or, if that is gone too, start it with --replace-at and an address that no keeper has had."
+    )
+
+
+def recorded_address(run: Run, index: int) -> str:
+    """Of the keeper that last had that directory. Nothing if that is not known."""
+    known = _identity_in(run, index)
+    return known.keepers[index] if known and _has_id(run, known) and index < len(known.keepers) else ""
+
+
+def _is_a_predecessors(run: Run, index: int) -> bool:
+    return keeper_addresses(run).is_retired(recorded_address(run, index))
+
+
+def _at_present(run: Run, known: Identity) -> tuple[str, ...]:
+    return tuple(map(keeper_addresses(run).locate, known.keepers))
 
 
 def check_directories(run: Run) -> None:
@@ -136,15 +163,17 @@ def is_superseded(pointer: CommitPointer, mark: HighWaterMark) -> bool:
 def has_other_keepers(run: Run, index: int) -> bool:
     """Whether that directory was written for other addresses than run.toml has now."""
     known = _identity_in(run, index)
-    return known is not None and known.keepers != run.config.run.keepers
+    return known is not None and _at_present(run, known) != keeper_addresses(run).current
 
 
 def is_from_before_a_move(run: Run, index: int) -> bool:
     """With no move, a port may have been edited only to read the run. Earlier releases noted no move."""
+    if _is_a_predecessors(run, index):
+        return True
     if run.config.run.was_moved:
         return has_other_keepers(run, index)
     known = _identity_in(run, index)
-    return known is not None and _hosts(known.keepers) != _hosts(run.config.run.keepers)
+    return known is not None and _hosts(_at_present(run, known)) != _hosts(keeper_addresses(run).current)
 
 
 def _hosts(keepers: Iterable[str]) -> list[str]:
@@ -231,7 +260,7 @@ def _other_keepers(run: Run, known: Identity) -> HeadraceError:
     return HeadraceError(
         f"This run has keepers = {msgspec.json.encode(known.keepers).decode()}: put that back in "
         f"{run.directory / 'run.toml'}. Their number is fixed, and their addresses change only with "
-        "`headrace move`."
+        "`headrace move`, or with `headrace keeper --replace-at` for one that is gone."
     )
 
 

@@ -11,11 +11,12 @@ from typing import Any, Self
 import numpy as np
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import Message
+from headrace.core.messages import KeepersReplaced, Message
 from headrace.core.settings.run import Run
 from headrace.transport import sockets
 from headrace.transport.frames import BadFrame, Inbox, Outbox
 from headrace.transport.handshake import Handshake, Refused
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.logs import ThrottledLog
 from headrace.transport.tls import Stream, TlsSocket, contexts
 
@@ -33,7 +34,8 @@ class Connection:
 
     def __init__(self, run: Run, address: str, timeout_s: float) -> None:
         self.shared_fd: int | None = None
-        self._address = address
+        self._keepers, self._told = keeper_addresses(run), 0
+        self._address = address = self._keepers.locate(address)
         self._inbox, self._outbox = Inbox(), Outbox()
         endpoint = sockets.resolve(address)
         tls = None if endpoint.family == socket.AF_UNIX else contexts(run).dialer
@@ -50,6 +52,9 @@ class Connection:
 
         After a failure, what the peer sent last can still be received.
         """
+        if news := self._keepers.news_before(message, self._told):
+            self._told = len(news.replacements)
+            self._outbox.add(news, ())
         self._outbox.add(message, payload)
         try:
             self._outbox.write(self._sock)
@@ -64,7 +69,7 @@ class Connection:
         """The next message and its payload. After a timeout, None; a frame that has begun is not lost."""
         deadline = None if timeout_s is None else time.monotonic() + timeout_s
         try:
-            while (arrived := self._inbox.pop(_place)) is None:
+            while (arrived := self._pop()) is None:
                 if self._sock.fileno() < 0:
                     raise ConnectionError(f"the link with {self._address} is closed")
                 left_s = None if deadline is None else deadline - time.monotonic()
@@ -94,6 +99,12 @@ class Connection:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _pop(self) -> tuple[Message, Bytes] | None:
+        while (arrived := self._inbox.pop(_place)) and isinstance(arrived[0], KeepersReplaced):
+            if self._keepers.learn(arrived[0].replacements):
+                self._keepers.write_note()
+        return arrived
 
     def _open(self, sock: socket.socket, key: bytes, tls: ssl.SSLContext | None, timeout_s: float) -> None:
         timeout_s = self._wait_awake(select.POLLOUT, timeout_s)

@@ -12,6 +12,7 @@ from headrace.core.messages import OwnCards
 from headrace.core.settings.run import Run
 from headrace.transport.cards import Cards
 from headrace.transport.detours import Detours
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.link import LinkContext, SocketLink
 from headrace.transport.listener import Listener
 from headrace.transport.loop import Loop
@@ -90,6 +91,7 @@ class RealHost:
         self._network = LinkContext(
             loop, run.link_key, contexts(run), run.config.run.lost_after_s, cards=Cards(cards)
         )
+        self._keepers = self._network.keepers = keeper_addresses(run)
         self._bulk_under_tls = run.config.run.tls == "all"
         self._names, self._detours = Names(loop), Detours(loop, self._network.cards)
         self._network.watch = self._detours.watch
@@ -97,6 +99,7 @@ class RealHost:
         self._listeners: list[Listener] = []
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
+        address = self._keepers.locate(address)
         link = SocketLink(self._network, address, receiver, tls=self._bulk_under_tls or not bulk)
         self._names.find(address, link.connect)
         if "," in address:
@@ -104,6 +107,10 @@ class RealHost:
             if self._own_cards:
                 link.send(self._own_cards)
         return link
+
+    def on_replacement(self, callback: Callable[[], None]) -> None:
+        """It is called whenever a link brings news of a keeper's replacement."""
+        self._network.on_replacement = callback
 
     def failed_cards(self) -> list[str]:
         stripings = (link.striping for link in self._network.links if link.striping)

@@ -12,6 +12,7 @@ from headrace.core.messages import Answer, Message, Unavailable
 from headrace.core.settings.run import Run
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import Refused
+from headrace.transport.keeper_addresses import keeper_addresses
 
 # A machine that is cut off loses its name server too, and so never comes to look for a route.
 NO_ROUTE = (errno.EHOSTUNREACH, errno.ENETUNREACH, socket.EAI_AGAIN)
@@ -28,6 +29,16 @@ class Replies(NamedTuple):
 
 def ask(run: Run, question: Message, timeout_s: float) -> Replies:
     """All are asked at once, so a frozen keeper costs time only if none is active."""
+    addresses = keeper_addresses(run)
+    asked, replies = addresses.current, _ask_all(run, question, timeout_s)
+    if not replies.answer:  # the leader may be a replacement, of which a standby or a neighbour knows
+        addresses.read_notes()
+    if replies.answer or addresses.current == asked:
+        return replies
+    return _ask_all(run, question, timeout_s)
+
+
+def _ask_all(run: Run, question: Message, timeout_s: float) -> Replies:
     replies: SimpleQueue[tuple[int, Message | OSError]] = SimpleQueue()
 
     def ask_one(index: int, address: str) -> None:
@@ -42,7 +53,7 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
         finally:
             replies.put((index, reply))
 
-    keepers = run.config.run.keepers
+    keepers = keeper_addresses(run).current
     for index, address in enumerate(keepers):
         start_without_signals(threading.Thread(target=ask_one, args=(index, address), daemon=True).start)
     deadline = time.monotonic() + timeout_s

@@ -10,6 +10,7 @@ no peer is blamed for it.
 
 import socket
 import ssl
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from headrace.core.columns import Bytes, checksum
+from headrace.core.handlers import start_without_signals
 from headrace.core.host import NOTHING, Receiver
 from headrace.core.messages import (
     AddStripe,
@@ -27,6 +29,8 @@ from headrace.core.messages import (
     Expelled,
     FeederJoin,
     FrameNumber,
+    Heartbeat,
+    KeepersReplaced,
     Message,
     OwnCards,
     Padding,
@@ -35,10 +39,12 @@ from headrace.core.messages import (
     Unavailable,
     WantStripes,
 )
+from headrace.core.messages.keepers import Replacement
 from headrace.transport import sockets
 from headrace.transport.cards import Cards, Connecting, NetworkPath
 from headrace.transport.frames import READ_BYTES, BadFrame, Inbox, Outbox
 from headrace.transport.handshake import MAX_SIGNED_BYTES, Handshake, Refused, UnprovedGreetings
+from headrace.transport.keeper_addresses import KeeperAddresses
 from headrace.transport.logs import ThrottledLog, log
 from headrace.transport.loop import Loop
 from headrace.transport.rate_caps import BULK_BYTES, Flow, RateCaps
@@ -53,7 +59,7 @@ CROWDED_TICKS = 4  # to follow a good greeting with the proof, when others wait 
 READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
 # Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
 # signed rather than encrypted, in a handshake: see handshake.py.
-NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss)
+NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss, KeepersReplaced)
 
 
 @dataclass
@@ -69,6 +75,8 @@ class LinkContext:
     greetings: UnprovedGreetings = field(default_factory=UnprovedGreetings)
     cards: Cards = field(default_factory=Cards)
     watch: Callable[["SocketLink"], None] = lambda _: None  # see detours.py
+    keepers: KeeperAddresses | None = None
+    on_replacement: Callable[[], None] = lambda: None
     rate_caps: RateCaps = field(init=False)
     striping: StripingContext = field(init=False)
 
@@ -99,9 +107,24 @@ class LinkContext:
                 if not self.cards.is_resting(link.card):  # if it is, no other has answered
                     self.cards.rest(link.card)
                     link.go_down("the peer has left that network card out")
+            case KeepersReplaced(replacements):
+                link.peers_news = replacements
+                if self.keepers and self.keepers.learn(replacements):
+                    self.on_replacement()
+                    self._leave_replaced(self.keepers)
+            case Heartbeat(keeper) if self.keepers and self.keepers.is_predecessor(keeper, link.peers_news):
+                link.send(Unavailable())  # with the news ahead of it
+                link.finish()
             case _:
                 return False
         return True
+
+    def _leave_replaced(self, keepers: KeeperAddresses) -> None:
+        """Notes the news, and ends the links to replaced keepers, whose owners then dial again."""
+        start_without_signals(threading.Thread(target=keepers.write_note, daemon=True).start)
+        for link in self.links:
+            if keepers.is_retired(link.peer):
+                self.loop.after(0, partial(link.go_down, "that keeper has been replaced"))
 
 
 class Ticker:
@@ -129,6 +152,8 @@ class SocketLink:
         self.receiver, self.peer, self.usual_card = receiver, peer, ""
         self.proved = self.closed = False
         self._received = self._next_number = 0
+        self.peers_news: list[Replacement] = []  # the keepers' replacements that the peer has told of
+        self._told = 0  # how many we have told of
         self._flow = Flow()
         self._network, self._loop = network, network.loop
         self._dials_with_tls = tls
@@ -175,6 +200,9 @@ class SocketLink:
         return [s.sock for s in self.striping.stripes] if self.striping else [*filter(None, [self._sock])]
 
     def send(self, message: Message, *payload: Any) -> None:
+        if (keepers := self._network.keepers) and (news := keepers.news_before(message, self._told)):
+            self._told = len(news.replacements)
+            self.send(news)
         if self._sending and self.striping:
             self.striping.send(message, payload)
         elif self._sending:

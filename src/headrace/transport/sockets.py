@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.transport import local
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.tls import Stream
 
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
@@ -67,7 +68,7 @@ def own_address(run: Run, host: str | None) -> str:
     if host:
         return host
     loopback = None
-    for keeper in run.config.run.keepers:
+    for keeper in keeper_addresses(run).current:
         with suppress(OSError):
             family, target = resolve(keeper)
             with socket.socket(family, socket.SOCK_DGRAM) as probe:

@@ -90,6 +90,8 @@ from headrace.core.messages.keepers import (
     Collect,
     FileChunk,
     Heartbeat,
+    KeepersReplaced,
+    KeeperView,
     Knock,
     DiskRoom,
     DiskSpace,
@@ -97,6 +99,7 @@ from headrace.core.messages.keepers import (
     Stop,
     Stored,
     WantFile,
+    WhoKeeps,
 )
 from headrace.core.messages.following import (
     Follow,
@@ -156,6 +159,8 @@ __all__ = [
     "HeldOutSamples",
     "Hello",
     "Keep",
+    "KeeperView",
+    "KeepersReplaced",
     "KeptMean",
     "Knock",
     "Lane",
@@ -215,6 +220,7 @@ __all__ = [
     "WantStripes",
     "WantTrace",
     "WantUpdates",
+    "WhoKeeps",
     "Withdrawn",
     "Written",
     "all_messages",

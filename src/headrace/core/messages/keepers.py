@@ -44,7 +44,7 @@ class DiskRoom(Struct, array_like=True, frozen=True):
     has_next: bool = False  # a checkpoint that is yet to be committed
 
 
-KeeperTrouble = Literal["", "disk_hung", "disk_full", "etcd_down"]
+KeeperTrouble = Literal["", "disk_hung", "disk_full", "etcd_down", "catching_up"]
 
 
 class KeeperCopy(Struct, array_like=True, frozen=True):
@@ -76,6 +76,34 @@ class Heartbeat(Message):
 
 class Knock(Message):
     """From a standby, to see whether this keeper takes calls. It is sent back."""
+
+
+class Replacement(Struct, frozen=True, order=True):
+    """One keeper has taken another's place. Of a keeper's replacements, the greatest holds."""
+
+    serial: Natural  # of the commit pointer at the time, or more
+    index: Natural
+    old: Name
+    new: Name
+
+
+class KeepersReplaced(Message):
+    """All that the sender knows of. No role sees it: see transport/keeper_addresses.py."""
+
+    replacements: list[Replacement]
+
+
+class WhoKeeps(Message):
+    """From a process that is to replace a keeper. Any keeper answers, with a KeeperView."""
+
+
+class KeeperView(Message):
+    index: Natural
+    leads: bool  # a run that has not closed
+    serial: Natural  # of its commit pointer
+    hears: tuple[Natural, ...]  # the other keepers, lately
+    addresses: tuple[Name, ...] = ()  # of all keepers, at present
+    has_noted: bool = False  # those, on its disk
 
 
 class FileChunk(Cargo):

@@ -72,6 +72,7 @@ from headrace.launch.slurm.shell import (
     time_limit_warnings,
 )
 from headrace.launch.slurm.simulation_job import OtherJob
+from headrace.launch.slurm.spare_keepers import SpareKeepers
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation, read_starts
 from headrace.launch.supervisor import Supervisor
@@ -327,10 +328,13 @@ class SlurmJob(JobShell, Launcher):
             self.launch.record.hand_on(goes_on=False)
         feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
         awaited = status.get("awaited_nodes")
+        silent = [keeper["index"] for keeper in status.get("keepers", ()) if keeper["state"] == "silent"]
         exits = self.look_at_simulations(
-            is_amiss=bool(awaited) or not status.get("trainers") or status["feeders"] < feeders
+            is_amiss=bool(awaited or silent) or not status.get("trainers") or status["feeders"] < feeders
         )
         self._tell_of_gone_nodes(awaited)
+        to_replace = silent if status.get("phase") in ("running", "draining") else []
+        self._placement = self._spare_keepers.tend(placement, self._allocation.nodes, to_replace)
         lacks_nodes = set(placement.trainers).isdisjoint(self._allocation.nodes)
         is_in_doubt = self.lifecycle.stage is LaunchStage.DRAINING or nodes.failed
         if status.get("phase") == "running" and not (status["trainers"] or nodes.failed or lacks_nodes):
@@ -395,7 +399,7 @@ class SlurmJob(JobShell, Launcher):
     def _move_keepers(self, patience_s: float) -> None:
         allocation = self._allocation
         self._placement = self._placement.with_keepers(_count_keepers(self.run, allocation), allocation.nodes)
-        move_keepers(self.run, self._new_addresses(self.run), patience_s)
+        move_keepers(self.run, self._new_addresses(self._placement.keepers), patience_s)
         self.launch.run = Run.open(self.run.directory)
         keepers = ", ".join(self.run.config.run.keepers)
         log.info("After %d requeue(s), the keepers are at %s", allocation.requeues, keepers)
@@ -406,7 +410,9 @@ class SlurmJob(JobShell, Launcher):
         if allocation.requeues:
             argv, cwd = command_after_requeue(self.run, argv, allocation.id)
         spec = NodeSpec.of(self.run, self._placement, argv, options.trainers_per_node, "", self.may_requeue)
-        return Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
+        nodes = Nodes(self._supervisor, allocation, self.run, msgspec.structs.replace(spec, training_cwd=cwd))
+        self._spare_keepers = SpareKeepers(self.run, nodes.directory, lambda at: self._new_addresses([at])[0])
+        return nodes
 
     def _tell_of_gone_nodes(self, awaited: list[str] | None) -> None:
         """Again and again, since a new leader has not heard it, and Slurm may give a node up later."""
@@ -468,12 +474,12 @@ class SlurmJob(JobShell, Launcher):
         elif len(self._allocation.nodes) > 1:  # which has shown that they hold
             (run.directory / NO_LOCKS_FILE).unlink(missing_ok=True)
 
-    def _new_addresses(self, run: Run) -> list[str]:
+    def _new_addresses(self, nodes: list[str]) -> list[str]:
         """Choose the keepers' addresses. Ports are never reused, so no address was ever another keeper's."""
-        pattern, used = self._options.address, {a.rpartition(":")[2] for a in former_keepers(run)}
+        pattern, used = self._options.address, {a.rpartition(":")[2] for a in former_keepers(self.run)}
         hosts = [
             pattern.replace("{node}", node) if pattern else self._allocation.address(node)
-            for node in self._placement.keepers
+            for node in nodes
         ]
         while True:
             with free_keepers(len(hosts)) as free:

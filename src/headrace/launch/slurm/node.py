@@ -29,6 +29,7 @@ from headrace.launch.reaper import reap
 from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
+from headrace.launch.slurm.spare_keepers import read_orders
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.trainers import LaunchedTrainers
@@ -196,6 +197,8 @@ def run_node(directory: Path) -> None:
                 if not only_feeds and spec.has_closed(run):  # a role that was restarting never hears of it
                     break
                 trainers.tend()
+                if keepers and node not in spec.placement.feeders[: spec.placement.simulating]:
+                    _start_spare_keepers(supervisor, run, spec, directory)
                 for name, number in feeder_signals.items():
                     for feeder in supervisor.children.values() if os.path.exists(directory / name) else ():
                         supervisor.signal(feeder, number)
@@ -204,6 +207,14 @@ def run_node(directory: Path) -> None:
         reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
+
+
+def _start_spare_keepers(supervisor: Supervisor, run: Run, spec: NodeSpec, directory: Path) -> None:
+    for index, order in read_orders(directory).items():
+        if order.node == this_node() and f"keeper-{index}" not in supervisor.children:
+            keeper = _factory(run, spec, order.node, {}).keeper(index, None, order.node)
+            keeper.argv.append(f"--replace-at={order.address}")
+            supervisor.add(keeper)
 
 
 def _pass_notices_on() -> list[int]:
@@ -240,14 +251,17 @@ def this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
 
 
-def _children(run: Run, spec: NodeSpec, node: str, env: dict[str, str]) -> list[Child]:
-    placement, label = spec.placement, node + spec.suffix
+def _factory(run: Run, spec: NodeSpec, node: str, env: dict[str, str]) -> ChildFactory:
     cores = len(os.sched_getaffinity(0))
     trainers = spec.trainers_per_node * team_size(spec.training)
     # Where the simulation shares the node, half is left to it.
-    share = cores // (2 if node in placement.feeders else 1) // (trainers + 1)
+    share = cores // (2 if node in spec.placement.feeders else 1) // (trainers + 1)
     env = env | {NOTICE_VARIABLE: "1"}
-    make = ChildFactory(run.directory, share, env, job=os.environ.get("SLURM_JOB_ID", ""))
+    return ChildFactory(run.directory, share, env, job=os.environ.get("SLURM_JOB_ID", ""))
+
+
+def _children(run: Run, spec: NodeSpec, node: str, env: dict[str, str]) -> list[Child]:
+    placement, label, make = spec.placement, node + spec.suffix, _factory(run, spec, node, env)
     children = [
         make.keeper(index, spec.earlier_close, node)
         for index, at in enumerate(placement.keepers)

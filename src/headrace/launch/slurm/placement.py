@@ -40,6 +40,11 @@ class NodeRoles(Struct, frozen=True):
         nodes = [node for node in dict.fromkeys(self.trainers + self.feeders[::-1]) if node in alive]
         return replace(self, keepers=[nodes[index % len(nodes)] for index in range(count)])
 
+    def free_node(self, living: Collection[str], taken: Collection[str]) -> str | None:
+        """For one more keeper, in the same order. It is never one that simulates, or that is `taken`."""
+        free = set(living).difference(taken, self.simulation(living))
+        return next((node for node in self.trainers + self.feeders[::-1] if node in free), None)
+
     def has_most_keepers(self, living: Collection[str]) -> bool:
         return 2 * sum(node in living for node in self.keepers) > len(self.keepers)
 

@@ -146,12 +146,12 @@ class Nodes(JobStep):
     def __init__(self, supervisor: Supervisor, allocation: Allocation, run: Run, spec: NodeSpec) -> None:
         self.spec, self._allocation = spec, allocation
         self.failed: dict[str, str] = {}  # why, for each process that keeps failing
-        self._directory = run.directory / "jobs" / f"{allocation.id}.{allocation.requeues}"
-        shutil.rmtree(self._directory, ignore_errors=True)
-        self._directory.mkdir(parents=True)
-        (self._directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
+        self.directory = run.directory / "jobs" / f"{allocation.id}.{allocation.requeues}"
+        shutil.rmtree(self.directory, ignore_errors=True)
+        self.directory.mkdir(parents=True)
+        (self.directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
-        tend = [sys.executable, "-m", "headrace", "slurm-node", str(self._directory)]
+        tend = [sys.executable, "-m", "headrace", "slurm-node", str(self.directory)]
         task = "--output=all", "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
         argv = allocation.srun("headrace", allocation.nodes, 1, *options, *task, takes_gpus=True)
         # What the nodes print needs no disk. srun's own status is only that of the task which ended worst.
@@ -164,7 +164,7 @@ class Nodes(JobStep):
     def show_life(self) -> None:
         """Call this often, or `look`: the nodes watch that the batch script is alive."""
         with suppress(OSError):
-            (self._directory / SPEC_FILE).touch()
+            (self.directory / SPEC_FILE).touch()
 
     def look(self) -> None:
         """Read the nodes' notes."""
@@ -177,7 +177,7 @@ class Nodes(JobStep):
     def hand_over(self, at_once: bool) -> None:
         """Have the feeders send what they hold and sign off; or, `at_once`, drop it."""
         with suppress(OSError):
-            (self._directory / (LEAVE_NOW if at_once else LEAVE)).touch()
+            (self.directory / (LEAVE_NOW if at_once else LEAVE)).touch()
 
     def has_trainers(self) -> bool:
         """Whether any of this job's trains, or may yet: it is starting, say."""
@@ -211,7 +211,7 @@ class Nodes(JobStep):
 
     def _notes(self, suffix: str) -> dict[str, str]:
         notes = {}
-        for note in sorted(self._directory.glob(f"*{suffix}")):
+        for note in sorted(self.directory.glob(f"*{suffix}")):
             with suppress(FileNotFoundError):  # it has just been taken back
                 notes[note.stem] = note.read_text()
         return notes

@@ -33,6 +33,7 @@ from headrace.storage.etcd.settings import (
     write_credentials,
 )
 from headrace.transport.host import RealHost
+from headrace.transport.keeper_addresses import located
 from headrace.transport.sockets import resend_soon
 
 # Changing the list of members. These calls block, so they are made on the supervisor's thread.
@@ -230,6 +231,16 @@ class ConnectionPool:
         if connection.is_up:
             self._advance(call)
 
+    def readdress(self, addresses: list[Address]) -> None:
+        moved = {member for member, address in enumerate(addresses) if address != self._addresses[member]}
+        self._addresses = addresses
+        for member in moved:
+            self._resolved[member] = addresses[member].resolve() if addresses[member].is_numeric else None
+        for connection in [connection for connection, last in self._idle.items() if last.member in moved]:
+            del self._idle[connection]
+            connection.close()
+        self.abandon(lambda call: call.member in moved)
+
     def abandon(self, is_hopeless: Callable[[Call], bool]) -> None:
         for call in list(filter(is_hopeless, self._busy)):
             call.abandoned = True
@@ -337,6 +348,7 @@ class EtcdClient:
     def __init__(self, run: Run, index: int, host: RealHost) -> None:
         self.leader: int | None = None  # the keeper whose member leads etcd
         self._host, self._member = host, index
+        self._run, run = run, located(run)
         self._peer_urls = [address.url for address in peer_addresses(run)]
         self.count = len(self._peer_urls)
         self._pool = ConnectionPool(
@@ -351,6 +363,11 @@ class EtcdClient:
         self._uncompacted = 0  # the revision of our latest swap, until those before it are dropped
         self._compacted_at, self._quickest_swap_s = host.now(), MAX_DEADLINE_S  # the latter since then
         host.after(0, self._probe)
+
+    def follow_replacements(self) -> None:
+        run = located(self._run)
+        self._peer_urls, self._keepers = [address.url for address in peer_addresses(run)], {}
+        self._pool.readdress(client_addresses(run))
 
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
         start = prefix.encode()

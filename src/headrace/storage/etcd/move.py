@@ -121,13 +121,14 @@ def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Addre
 def _readdress(peer: AdminClient, known: Mapping[Address, int], wanted: Sequence[Address]) -> None:
     peer.commit_nothing()
     owners = {address.url: index for address, index in known.items()}
-    for member in peer.members():
-        if member.peer_url not in owners:
+    # Learners go first, as one may have the address that a voter is to get. Their keepers join again.
+    for member in sorted(peer.members(), key=lambda member: not member.is_learner):
+        if member.is_learner:  # an update would list it as a voter
+            peer.remove(member)
+        elif member.peer_url not in owners:
             raise HeadraceError(
                 f"etcd has a member at {member.peer_url}: put the run's former keepers back in run.toml."
             )
-        if member.is_learner:  # an update would list it as a voter; its keeper joins again
-            peer.remove(member)
         else:
             peer.readdress(member, wanted[owners[member.peer_url]].url)
 

@@ -8,6 +8,8 @@ add as a learner, promote). If there is no quorum, recovery.py says whether it m
 Each step is worked out afresh from the disk and the quorum's list of members, so a crash between any two
 needs no record. Only that the member has no vote yet is noted in a file, since the roll call must know that
 when there is no quorum to ask.
+
+A keeper that replaces another at a new address joins in the same way, and removes that one's member first.
 """
 
 import contextlib
@@ -27,6 +29,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import msgspec
 import xxhash
@@ -51,6 +54,7 @@ from headrace.storage.etcd.settings import (
     client_addresses,
     data_directory,
     doorman_routes,
+    peer_address,
     peer_addresses,
     settings_file,
     write_credentials,
@@ -58,6 +62,7 @@ from headrace.storage.etcd.settings import (
 from headrace.storage.etcd.strays import set_aside_strays
 from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log, whole_extent
 from headrace.storage.identity import signs_of_founding
+from headrace.transport.keeper_addresses import keeper_addresses, located
 
 log = logging.getLogger(__name__)
 
@@ -272,13 +277,14 @@ class EtcdSupervisor:
         self._run = run = PinnedRun.around(run, index)
         self._binary, self._index, self._home = find_etcd(), index, run.home
         self._data = run.path / data_directory(run, index).name  # as people know it
-        self._url, self._learner_mark = peer_addresses(run)[index].url, learner_mark(run, index)
+        self._url, self._learner_mark = peer_addresses(located(run))[index].url, learner_mark(run, index)
+        self._addresses = keeper_addresses(run)
+        self.refusal = ""  # why the run will not have a keeper at this address
+        self.may_vote = True  # if not, a learner stays one
         self.waiting = ""  # for which keepers, and what the operator can do
         self.votes = False  # its etcd runs, and is a full member
-        self._context = write_credentials(run, index).client_context()
+        self._context = write_credentials(located(run), index).client_context()
         self._members = len(run.config.run.keepers)
-        self._others = [address for i, address in enumerate(client_addresses(run)) if i != index]
-        self._others = self._others or client_addresses(run)  # a lone member is its own quorum
         self._child: EtcdProcess | None = None
         self._log: LogPosition | None = None
         self._began_at = LogExtent()  # where a log that is not known to be current ended, as etcd started
@@ -395,7 +401,7 @@ class EtcdSupervisor:
 
     def _await_turn(self, roll_call: RollCall) -> list[str] | None:
         """Returns the peer URLs of the live cluster to join, or None to start without one."""
-        began = able_since = hopeful_at = time.monotonic()
+        began = able_since = hopeful_at = welcome_at = time.monotonic()
         heard_at = dict.fromkeys(range(self._members), began)
         self._timeout_s = MIN_TIMEOUT_S
         while not self._stopping.is_set():
@@ -407,10 +413,13 @@ class EtcdSupervisor:
             hopeful_at = now if absent or chosen else hopeful_at
             self._hopeless = now - hopeful_at > HOPELESS_AFTER_S
             idle = sum(not state.running for state in present.values())
-            if idle <= self._members // 2 and (peer := self._find_quorum()):
+            if peer := self._find_quorum() if idle <= self._members // 2 else None:
                 self.waiting = ""
                 try:
-                    return self._join(peer)
+                    if not (stranger := self._stranger(peer)):
+                        return self._join(peer)
+                    if time.monotonic() - welcome_at > HEARING_S:  # news of a replacement comes sooner
+                        self.refusal = self._explain_refusal(stranger)
                 except NoAnswer as error:
                     self._complain(f"etcd did not let this member join yet: {error}")
             elif all(now - heard_at[index] > WAIT_FOR_ALL_S for index in absent):
@@ -420,11 +429,14 @@ class EtcdSupervisor:
                 if self._index in chosen and not (may_be_old and now < self._hears_until):
                     break
                 self._explain_wait(present, absent, chosen, now - began, now - able_since)
+            welcome_at = welcome_at if peer else time.monotonic()
             self._stopping.wait(POLL_S)
         return None
 
     def _find_quorum(self) -> AdminClient | None:
-        for address in self._others:
+        everybody = client_addresses(located(self._run))
+        others = [address for index, address in enumerate(everybody) if index != self._index]
+        for address in others or everybody:  # a lone member is its own quorum
             with contextlib.suppress(NoAnswer):
                 AdminClient(address, self._context, self._timeout_s).commit_nothing()
                 self._has_history, self._gone = True, frozenset()
@@ -435,7 +447,41 @@ class EtcdSupervisor:
     def _own_entry(self, peer: AdminClient) -> EtcdMember | None:
         return next((member for member in peer.members() if member.peer_url == self._url), None)
 
+    def _seats(self) -> dict[str, int]:
+        """Each peer URL that we know a keeper to have or to have had, with its index."""
+        seats = self._addresses.ever_used() | {at: index for index, at in enumerate(self._addresses.current)}
+        return {peer_address(address).url: index for address, index in seats.items()}
+
+    def _stranger(self, peer: AdminClient) -> EtcdMember | None:
+        """A voter that we cannot place, if we are no voter ourselves. It may be the one that has our place.
+
+        etcd takes one learner at a time. So if a learner finds none, its promotion makes no voter too many.
+        """
+        voters, seats = [member for member in peer.members() if not member.is_learner], self._seats()
+        if any(member.peer_url == self._url for member in voters):
+            return None
+        return next((member for member in voters if member.peer_url not in seats), None)
+
+    def _explain_refusal(self, stranger: EtcdMember) -> str:
+        address = self._addresses.current[self._index]
+        return (
+            f"The run has a keeper on {urlsplit(stranger.peer_url).hostname}, and none at {address}: put the "
+            "run's own run.toml back. To replace a keeper that is gone for good, run "
+            f"`headrace keeper {self._run.directory} --index {self._index} --replace-at {address}`."
+        )
+
+    def _remove_predecessors(self, peer: AdminClient) -> None:
+        """Raises NoAnswer."""
+        if peer_address(self._addresses.current[self._index]).url != self._url:
+            raise NoAnswer("this keeper has been replaced")
+        seats = self._seats()
+        for member in peer.members() if self._addresses.was_replaced(self._index) else ():
+            if member.peer_url != self._url and seats.get(member.peer_url) == self._index:
+                log.warning("Removing etcd's member at %s, whose keeper was replaced", member.peer_url)
+                peer.remove(member)
+
     def _join(self, peer: AdminClient) -> list[str]:
+        self._remove_predecessors(peer)
         member = self._own_entry(peer)
         if member and not self._rejected and self._log and self._log.member_id == member.id:
             return [self._url]
@@ -470,9 +516,10 @@ class EtcdSupervisor:
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
         if not self._home.samefile(self._data.parent):  # its keeper is about to exit
             raise OSError(f"{self._data.parent} was replaced")
+        run = located(self._run)
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
-        custody = Custody(self._home / self._data.name, self._index, seat=_seat(self._run, self._index))
+        custody = Custody(self._home / self._data.name, self._index, seat=_seat(run, self._index))
         if not (self._current and self._log and custody.is_unbroken(self._log)):
             custody.forget()
         if not self._log:
@@ -480,7 +527,7 @@ class EtcdSupervisor:
             if custody.data.exists():
                 shutil.rmtree(custody.data)
         self._began_at = LogExtent() if self._current else whole_extent(custody.data)
-        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, home=self._home)
+        self._child = child = EtcdProcess(self._binary, run, self._index, joining, home=self._home)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
         began = time.monotonic()
@@ -542,6 +589,9 @@ class EtcdSupervisor:
             self._current = self._owner = True
             self._rejected, self._rejections = False, 0
             if member.is_learner:
+                if not self.may_vote or self._stranger(peer):
+                    return False
+                self._remove_predecessors(peer)
                 peer.promote(member)
                 log.info("etcd here has caught up, and votes again")
         except NoAnswer:

@@ -19,6 +19,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.storage.etcd.recovery import StartupState, awaited, lacking, starters
 from headrace.storage.etcd.settings import peer_addresses
+from headrace.transport.keeper_addresses import located
 from headrace.transport.logs import ThrottledLog
 
 ANSWER_WITHIN_S = 0.2
@@ -45,7 +46,7 @@ class RollCall:
     ) -> None:
         self._run, self._index, self._state, self._on_gone = run, index, state, on_gone
         self._token = secrets.token_bytes(NONCE_BYTES)
-        own = peer_addresses(run)[index].to_bind()
+        own = peer_addresses(located(run))[index].to_bind()
         self._socket = _socket_for(own.host)
         try:
             self._socket.bind(own)
@@ -86,7 +87,7 @@ class RollCall:
 
 def go_on_without(run: Run, gone: set[int]) -> None:
     """Tell the waiting keepers, for this outage only, that those others will not come."""
-    peers = peer_addresses(run)
+    peers = peer_addresses(located(run))
     everybody = set(range(len(peers)))
     if not gone or not gone <= everybody:
         raise HeadraceError(f"Name the keepers that are gone by their indices, from 0 to {len(peers) - 1}.")
@@ -115,7 +116,7 @@ def go_on_without(run: Run, gone: set[int]) -> None:
 
 
 def _call(run: Run, keepers: Collection[int], patience_s: float) -> list[RollAnswer]:
-    peers, nonce = peer_addresses(run), secrets.token_bytes(NONCE_BYTES)
+    peers, nonce = peer_addresses(located(run)), secrets.token_bytes(NONCE_BYTES)
     answers: dict[int, RollAnswer] = {}
     with _socket_for(peers[0].host) as asker:
         for index in keepers:

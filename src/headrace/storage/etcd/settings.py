@@ -81,8 +81,16 @@ def peer_addresses(run: Run) -> list[Address]:
 
 
 def _after_keepers(run: Run, offset: int) -> list[Address]:
-    split = (keeper.rpartition(":") for keeper in run.config.run.keepers)
-    return [Address(host.strip("[]"), int(port) + offset) for host, _, port in split]
+    return [_after(keeper, offset) for keeper in run.config.run.keepers]
+
+
+def peer_address(keeper: str) -> Address:
+    return _after(keeper, 2)
+
+
+def _after(keeper: str, offset: int) -> Address:
+    host, _, port = keeper.rpartition(":")
+    return Address(host.strip("[]"), int(port) + offset)
 
 
 # Mutual TLS: the run's certificates, as the files that etcd reads.
