@@ -111,6 +111,7 @@ from headrace.core.messages.following import (
     WantDonor,
     WantHeldOut,
 )
+from headrace.core.messages.pieces import LentPieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
@@ -168,6 +169,7 @@ __all__ = [
     "Leave",
     "LeaveAnswer",
     "LentFile",
+    "LentPieces",
     "Load",
     "LoggedUpdate",
     "MainLease",
@@ -214,7 +216,9 @@ __all__ = [
     "WantEvalBatch",
     "WantFile",
     "WantHeldOut",
+    "WantMorePieces",
     "WantPast",
+    "WantPieces",
     "WantSlices",
     "WantSnapshot",
     "WantStripes",
