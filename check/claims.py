@@ -19,7 +19,7 @@ from check.records import Event, Recorder, now
 
 WATCHED = (
     "live", "phase", "version", "committed", "keeper", "etcd_leader", "error", "waiting", "waiting_for",
-    "keep_rate", "feeders", "trainers", "groups", "samples", "awaited_nodes",
+    "keep_rate", "feeders", "trainers", "groups", "samples", "awaited_nodes", "keepers",
 )  # fmt: skip
 
 

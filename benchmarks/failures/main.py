@@ -15,7 +15,7 @@ from typing import Any
 
 from benchmarks.harness.drive import add_directory_options, new_directory
 
-CASES = ("preemption", "overflow", "hang", "new_nodes")
+CASES = ("preemption", "overflow", "hang", "new_nodes", "keeper_swap")
 
 
 def main(argv: list[str]) -> dict[str, Any]:

@@ -118,7 +118,7 @@ DECKS: dict[str, dict[Fault, float]] = {
 }
 # These are drawn only if `--faults` names them, so that each seed keeps the faults that it has always had.
 ON_REQUEST: dict[str, dict[Fault, float]] = {
-    "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1},
+    "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1, night.keeper_replaced: 1},
 }
 
 
@@ -128,6 +128,8 @@ def fits(c: Cluster, fault: Fault) -> bool:
         return False
     if fault is night.all_hang and (c.mix["framework"] or c.mix["team"] or c.mix["interrupts"]):
         return False
+    if fault is night.keeper_replaced:
+        return len(c.keepers) > 1
     if fault in DECKS["runs"] or fault.__name__ == "detach_and_attach":
         return bool(c.mix["attached"])
     if fault in DECKS["teams"]:

@@ -50,7 +50,7 @@ def cannot_be_called(c: Cluster) -> None:
     """A firewall drops all that is sent to the ports of a keeper, whose own calls still work."""
     node = c.random.choice([c.leader(), c.leader(), *c.keepers]).node
     if len(c.keepers) > 1:
-        with c.cut(c.others([node]), [node], both_ways=False, which="th dport 7400-7402"):
+        with c.cut(c.others([node]), [node], both_ways=False, which="th dport 7400-7999"):
             time.sleep(2)
             c.expect("R2", c.commits(2), f"no commits while {node} could not be called")
 

@@ -4,9 +4,10 @@ import signal
 import time
 
 from check.cluster.cluster import Cluster
+from check.faults.disks import spoil_disk
 from check.faults.processes import send_to_etcd
 from check.faults.scripts import sheltered
-from check.faults.targets import come_back
+from check.faults.targets import come_back, must_go_on
 from check.records import until
 
 GAP_S = 20  # for training to go on, which is a third of `wait_for_node_s`
@@ -62,6 +63,32 @@ def nodes_gone_for_good(c: Cluster) -> None:
         c.expect(
             "R2", until(goes_on, GAP_S, 1.0), f"no version for {GAP_S} s, though the old nodes were named"
         )
+
+
+def keeper_replaced(c: Cluster) -> None:
+    """A keeper is lost with its disk, and one at another address takes its place. Then another dies."""
+    if not c.in_step() or not until(lambda: _are_keepers_well(c), 30):
+        return
+    gone, other = c.random.sample(c.keepers, 2)
+    with c.crashed([gone]):
+        spoil_disk(c, gone, "empty")
+        # Its later lives keep the option, as under a service manager.
+        address = f"{c.site.address(gone.node)}:{7400 + 3 * gone.lives}"
+        gone.flags = [flag for flag in gone.flags if "--replace-at" not in flag] + [f"--replace-at={address}"]
+        must_go_on(c, "the loss of a keeper", [gone])
+    c.expect("R2", c.advances(GAP_S, by=10), "training stood still while a keeper was replaced")
+    c.demand("R1", until(lambda: _are_keepers_well(c), 60), f"{gone.name} did not take its place")
+    with c.crashed([other]):
+        must_go_on(c, "the loss of a keeper after another was replaced", [other])
+
+
+def _are_keepers_well(c: Cluster) -> bool:
+    """Twice, since a new leader takes every keeper for well in its first seconds."""
+
+    def say_so() -> bool:
+        return {keeper["state"] for keeper in c.seen.status.get("keepers") or ()} == {"ok"}
+
+    return say_so() and not until(lambda: not say_so(), 4)
 
 
 def _lives_on(c: Cluster, node: str) -> list[str]:

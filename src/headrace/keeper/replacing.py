@@ -31,7 +31,7 @@ from headrace.storage.identity import recorded_address, was_replaced
 from headrace.transport import sockets
 from headrace.transport.blocking import Connection
 from headrace.transport.host import RealHost
-from headrace.transport.keeper_addresses import keeper_addresses, with_keepers
+from headrace.transport.keeper_addresses import REPLACED_FILE, keeper_addresses, with_keepers
 
 log = logging.getLogger(__name__)
 
@@ -42,7 +42,8 @@ REPLY_S, RETRY_S = 2.0, 0.2
 def take_place(run: Run, index: int, address: str) -> None:
     """Steps 1 and 2. The caller holds that keeper's lock."""
     addresses = keeper_addresses(run)
-    if addresses.was_replaced(index) and addresses.current[index] == address == recorded_address(run, index):
+    is_known = addresses.was_replaced(index) and addresses.current[index] == address
+    if is_known and recorded_address(run, index) in (address, ""):
         return  # it is only being restarted, which must work with no keeper in charge
     _check_address(run, index, address)
     give_up_at = time.monotonic() + PATIENCE_S
@@ -101,6 +102,11 @@ def objection(views: list[KeeperView], index: int, keepers: int) -> str:
     """Why that keeper cannot be replaced just now, by what those that answer say."""
     if any(index == view.index or index in view.hears for view in views):
         return f"Keeper {index} is running, so it is not gone: end it first, if it is broken."
+    if not views:
+        return (
+            f"No keeper answers. If some have been replaced before, copy {REPLACED_FILE} from beside a "
+            "running keeper's run.toml. If the run is stopped, use `headrace move`."
+        )
     if 2 * len(views) <= keepers or not any(view.leads for view in views):
         return (
             f"Keeper {index} can be replaced only while most keepers run, and one is in charge: see "

@@ -27,6 +27,7 @@ from headrace.core.messages import (
     KeeperView,
     Message,
     Redirect,
+    Standing,
     Unavailable,
     WhoKeeps,
 )
@@ -35,8 +36,11 @@ from headrace.core.settings.run import Run
 
 REPLACED_FILE = "replaced-keepers.json"
 MOST_BYTES = 1 << 20
-# Between them, these reach every keeper, stager and feeder, and whoever asks a keeper anything.
-CARRIERS = Heartbeat, Assignment, FeederAssignment, Answer, Unavailable, Redirect, WhoKeeps, KeeperView
+# Between them, these reach every keeper, stager, feeder and follower, and whoever asks a keeper anything.
+# A trainer reads its stager's note.
+CARRIERS = (
+    Heartbeat, Assignment, FeederAssignment, Standing, Answer, Unavailable, Redirect, WhoKeeps, KeeperView,
+)  # fmt: skip
 
 AnyRun = TypeVar("AnyRun", bound=Run)
 

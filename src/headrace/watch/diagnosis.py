@@ -29,7 +29,11 @@ STALLED_S = 5.0
 SETTLING_S = 5.0  # how long a new leader may take to hear from the feeders
 HANDOVER_S = 15.0  # how long an election may take before it counts as a failure
 KEEPER_TROUBLES = {  # by a keeper's state: what it means, and what to do
-    "silent": ("is dead, frozen or cut off", "start it again, or mend its links"),
+    "silent": (
+        "is dead, frozen or cut off",
+        "start it again, or mend its links; if its machine is gone for good, run "
+        "`headrace keeper RUN_DIR --index {index} --replace-at HOST:PORT` on another",
+    ),
     "disk_hung": ("has a disk that does not answer", "mend that disk"),
     "disk_full": ("has a disk that takes no more", "make room there, or see its log"),
     "etcd_down": ("has no working etcd", "see its log"),
@@ -316,7 +320,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     for keeper in () if run.finished else status.get("keepers", ()):
         if keeper["state"] != "ok":
             trouble, advice = KEEPER_TROUBLES[keeper["state"]]
-            name = f"keeper {keeper['index']}"
+            name, advice = f"keeper {keeper['index']}", advice.format(index=keeper["index"])
             evidence = f"it {trouble}, and {describe_copies(status)}"
             yield Finding("keepers", f"{name} {keeper['state'].replace('_', ' ')}", evidence, advice)
     if not run.finished and (late := run.in_state("late")):

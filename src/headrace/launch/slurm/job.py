@@ -329,8 +329,9 @@ class SlurmJob(JobShell, Launcher):
         feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
         awaited = status.get("awaited_nodes")
         silent = [keeper["index"] for keeper in status.get("keepers", ()) if keeper["state"] == "silent"]
+        may_be_gone = self._spare_keepers.awaits_slurm(placement, self._allocation.nodes, silent)
         exits = self.look_at_simulations(
-            is_amiss=bool(awaited or silent) or not status.get("trainers") or status["feeders"] < feeders
+            is_amiss=bool(awaited) or may_be_gone or not status.get("trainers") or status["feeders"] < feeders
         )
         self._tell_of_gone_nodes(awaited)
         to_replace = silent if status.get("phase") in ("running", "draining") else []
@@ -478,8 +479,7 @@ class SlurmJob(JobShell, Launcher):
         """Choose the keepers' addresses. Ports are never reused, so no address was ever another keeper's."""
         pattern, used = self._options.address, {a.rpartition(":")[2] for a in former_keepers(self.run)}
         hosts = [
-            pattern.replace("{node}", node) if pattern else self._allocation.address(node)
-            for node in nodes
+            pattern.replace("{node}", node) if pattern else self._allocation.address(node) for node in nodes
         ]
         while True:
             with free_keepers(len(hosts)) as free:

@@ -49,9 +49,13 @@ class SpareKeepers:
         self._run, self._directory, self._address_on = run, directory, address_on
         self._orders: dict[int, KeeperOrder] = {}
 
+    def awaits_slurm(self, placement: NodeRoles, living: Collection[str], silent: Collection[int]) -> bool:
+        """Whether a silent keeper's node still counts as living, so that it is worth asking Slurm again."""
+        return any(node in living for index, node in enumerate(self._nodes(placement)) if index in silent)
+
     def tend(self, placement: NodeRoles, living: Collection[str], silent: Collection[int]) -> NodeRoles:
         """Orders a replacement for each `silent` keeper whose node is gone. Returns where the voters are."""
-        nodes = [self._orders[i].node if i in self._orders else at for i, at in enumerate(placement.keepers)]
+        nodes = self._nodes(placement)
         for index in silent:
             if nodes[index] not in living and (spare := placement.free_node(living, taken=nodes)):
                 orders = self._orders | {index: KeeperOrder(spare, self._address_on(spare))}
@@ -64,3 +68,7 @@ class SpareKeepers:
                 log.info("Keeper %d on %s has caught up, and votes", index, order.node)
                 voters[index] = order.node
         return msgspec.structs.replace(placement, keepers=voters)
+
+    def _nodes(self, placement: NodeRoles) -> list[str]:
+        """Where each keeper runs, or is to."""
+        return [self._orders[i].node if i in self._orders else at for i, at in enumerate(placement.keepers)]
