@@ -24,7 +24,7 @@ def lose(trio, index):
 
 
 def by_a_survivor(trio, action):
-    """What it returns. A call that was not answered may have taken effect, so `action` must allow for that."""
+    """What `action` returns. It must allow for an unanswered call of its own having taken effect."""
     results = []
 
     def attempt():
@@ -81,7 +81,7 @@ def test_a_keeper_under_an_edited_list_is_refused_and_leaves_nothing_in_etcd(tri
 @pytest.mark.parametrize("is_wanted", [True, False], ids=["at_the_new_address", "at_an_unknown_one"])
 def test_a_move_removes_a_stray_learner(trio, new_cluster, monkeypatch, is_wanted):
     new = lose(trio, 2)
-    stray = peer_address(new if is_wanted else "stray.invalid:7400").url
+    stray = peer_address(new if is_wanted else make_run(trio.run.directory, 1).config.run.keepers[0]).url
     by_a_survivor(trio, lambda peer: len(peer.members()) > 3 or peer.add_learner(stray))
     trio.put(b"last")
     run, listed = stopped(trio), AdminClient.members

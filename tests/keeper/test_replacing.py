@@ -9,6 +9,7 @@ from headrace.core.settings.run import Run
 from headrace.keeper import replacing
 from headrace.launch.rundir import free_keepers
 from headrace.storage.identity import check_not_replaced, is_from_before_a_move, record_identity
+from headrace.transport import sockets
 from headrace.transport.keeper_addresses import KeeperAddresses, keeper_addresses
 
 OLD = tuple(f"{name}.invalid:7400" for name in "abc")
@@ -73,12 +74,18 @@ def test_a_refusal_changes_nothing(run, others, new, change, said):
         ("a b:7400", "as host:port"),
         (OLD[1], "different keepers"),
         ("b.invalid:7401", "3 apart"),
-        ("192.0.2.1:7400", "Cannot listen"),
     ],
 )
 def test_a_bad_address_is_refused_before_anybody_is_told(run, others, address, said):
     with pytest.raises(HeadraceError, match=said):
         replacing.take_place(run, 0, address)
+    assert keeper_addresses(run).current == OLD
+
+
+def test_so_is_one_whose_ports_for_etcd_are_taken(run, others, new):
+    host, _, port = new.rpartition(":")
+    with sockets.listen(f"{host}:{int(port) + 2}"), pytest.raises(HeadraceError, match="Cannot listen"):
+        replacing.take_place(run, 0, new)
     assert keeper_addresses(run).current == OLD
 
 

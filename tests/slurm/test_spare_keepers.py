@@ -1,4 +1,4 @@
-"""Which node takes over a lost node's keeper. These need no Slurm."""
+"""Which node takes over a lost node's keeper. Only the last of these needs Slurm."""
 
 from itertools import count
 
@@ -7,6 +7,8 @@ import pytest
 from headrace.launch.slurm import spare_keepers
 from headrace.launch.slurm.placement import place
 from headrace.launch.slurm.spare_keepers import SpareKeepers, read_orders
+from tests.slurm.test_jobs import User, needs_mpi
+from tests.system.rig import until
 
 NODES = ["sim", "spare1", "spare2", "t1", "t2", "t3", "t4"]
 
@@ -72,3 +74,20 @@ def test_an_order_that_the_disk_refused_is_given_again(tmp_path):
     assert job.look([0], lost=["t1"]) == {}
     job.directory.mkdir()
     assert job.look([0]) == {0: "t4"}
+
+
+@needs_mpi
+def test_a_job_replaces_a_keeper_and_so_outlives_the_loss_of_a_second(site, tmp_path):
+    user = User(site, tmp_path, nodes=5)
+    user.stage_little()
+    job = user.submit(5, *user.own_programs(), "--spare-nodes=3", "--ranks-per-node=1")
+    user.see_training("trainer-node5-0")
+    until(lambda: user.status()["committed"] >= 0, "for a commit")
+    user.fail("node4")
+    until(lambda: "Keeper 1 on node2 has caught up" in user.output(job), "for the new keeper's vote")
+    user.fail("node3")
+    user.see_training("trainer-node5-0")
+    user.notes.flag("finish")
+    state, said = user.await_end(job)
+    assert state == "COMPLETED" and "Most keepers" not in said, said
+    user.check_whatever_happened(user.bring_home(keepers=3))

@@ -10,7 +10,7 @@ import pytest
 import headrace
 from headrace.core.settings.run import Run
 from headrace.launch.rundir import create_run, free_keepers
-from headrace.launch.slurm.spare_keepers import has_voted
+from headrace.storage.identity import has_voted
 from headrace.transport.keeper_addresses import REPLACED_FILE, KeeperAddresses
 from headrace.watch.overview import Watcher
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until

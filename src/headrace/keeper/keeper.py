@@ -95,6 +95,7 @@ class Keeper(Receiver):
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
         One that is started `by_hand` on a closed run, and not to `resume` it, may be there to be read.
+        One that `is_replacement` has yet to vote for the first time: see replacing.py.
         """
         self._compactor, self._store_waiting = compactor, store_waiting
         self._send_view = send_view

@@ -43,6 +43,7 @@ from headrace.storage.etcd.process import EtcdSupervisor
 from headrace.storage.identity import (
     check_identity,
     check_not_replaced,
+    has_voted,
     high_water,
     is_outdated,
     note_high_water,
@@ -155,7 +156,8 @@ def _serve(
         place=place_of(own.home),
         store_votes=lambda: member.votes,
         send_view=registrar.answer,
-        is_replacement=keeper_addresses(run).was_replaced(index),
+        is_replacement=keeper_addresses(run).was_replaced(index)
+        and not has_voted(own, index, registrar.address),
     )
     world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))

@@ -92,6 +92,14 @@ def recorded_address(run: Run, index: int) -> str:
     return known.keepers[index] if known and _has_id(run, known) and index < len(known.keepers) else ""
 
 
+def has_voted(run: Run, index: int, address: str) -> bool:
+    """A replacement clears etcd's data before it records its address, and marks a learner before it runs."""
+    if recorded_address(run, index) != address:
+        return False
+    state = startup_state_on_disk(run, index)
+    return state.log is not None and not state.learner
+
+
 def _is_a_predecessors(run: Run, index: int) -> bool:
     return keeper_addresses(run).is_retired(recorded_address(run, index))
 

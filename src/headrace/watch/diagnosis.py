@@ -15,6 +15,7 @@ from headrace.core.stored.eras import describe_forgotten
 from headrace.core.stored.records import Reason
 from headrace.core.stored.redundancy import describe_copies
 from headrace.protocol.run.drain import LAST_SAMPLES
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
@@ -76,7 +77,7 @@ def succeeded(run: Situation) -> bool | None:
 
 def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """The verdict on a run that has not closed, and has no leader."""
-    keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
+    keepers, answering = ", ".join(keeper_addresses(run).current), len(replies.alive)
     old = f"these figures are {duration(seen['age_s'])} old"
     if seen.get("superseded"):
         old += " and are behind, as reached-N.json shows that the run got further"

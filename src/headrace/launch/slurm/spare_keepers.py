@@ -15,8 +15,7 @@ import msgspec
 from headrace.core.settings.run import Run
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.storage.disk import replace_durably
-from headrace.storage.etcd.recovery import startup_state_on_disk
-from headrace.storage.identity import recorded_address
+from headrace.storage.identity import has_voted
 
 log = logging.getLogger(__name__)
 
@@ -33,14 +32,6 @@ def read_orders(directory: Path) -> dict[int, KeeperOrder]:
     with suppress(OSError, msgspec.MsgspecError):
         return msgspec.json.decode((directory / ORDERS_FILE).read_bytes(), type=dict[int, KeeperOrder])
     return {}
-
-
-def has_voted(run: Run, index: int, address: str) -> bool:
-    """A replacement clears etcd's data before it records its address, and marks a learner before it runs."""
-    if recorded_address(run, index) != address:
-        return False
-    state = startup_state_on_disk(run, index)
-    return state.log is not None and not state.learner
 
 
 class SpareKeepers:

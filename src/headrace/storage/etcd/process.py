@@ -447,20 +447,16 @@ class EtcdSupervisor:
     def _own_entry(self, peer: AdminClient) -> EtcdMember | None:
         return next((member for member in peer.members() if member.peer_url == self._url), None)
 
-    def _seats(self) -> dict[str, int]:
-        """Each peer URL that we know a keeper to have or to have had, with its index."""
-        seats = self._addresses.ever_used() | {at: index for index, at in enumerate(self._addresses.current)}
-        return {peer_address(address).url: index for address, index in seats.items()}
-
     def _stranger(self, peer: AdminClient) -> EtcdMember | None:
         """A voter that we cannot place, if we are no voter ourselves. It may be the one that has our place.
 
         etcd takes one learner at a time. So if a learner finds none, its promotion makes no voter too many.
         """
-        voters, seats = [member for member in peer.members() if not member.is_learner], self._seats()
+        voters = [member for member in peer.members() if not member.is_learner]
+        known = {peer_address(at).url for at in (*self._addresses.ever_used(), *self._addresses.current)}
         if any(member.peer_url == self._url for member in voters):
             return None
-        return next((member for member in voters if member.peer_url not in seats), None)
+        return next((member for member in voters if member.peer_url not in known), None)
 
     def _explain_refusal(self, stranger: EtcdMember) -> str:
         address = self._addresses.current[self._index]
@@ -471,12 +467,14 @@ class EtcdSupervisor:
         )
 
     def _remove_predecessors(self, peer: AdminClient) -> None:
-        """Raises NoAnswer."""
+        """Any keeper's, since etcd lets nobody join under a list that lacks a member. Raises NoAnswer."""
         if peer_address(self._addresses.current[self._index]).url != self._url:
             raise NoAnswer("this keeper has been replaced")
-        seats = self._seats()
-        for member in peer.members() if self._addresses.was_replaced(self._index) else ():
-            if member.peer_url != self._url and seats.get(member.peer_url) == self._index:
+        retired = {
+            peer_address(at).url for at in self._addresses.ever_used() if self._addresses.is_retired(at)
+        }
+        for member in peer.members() if retired else ():
+            if member.peer_url in retired:
                 log.warning("Removing etcd's member at %s, whose keeper was replaced", member.peer_url)
                 peer.remove(member)
 
