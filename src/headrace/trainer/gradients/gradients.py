@@ -14,16 +14,19 @@ This module has the layout, and hands a mean to the optimizer. `writer.py` fills
 
 import logging
 import math
+import mmap
 import random
 import warnings
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.multiprocessing.reductions import StorageWeakRef
 
 from headrace.core.native import int8, sums
 from headrace.core.native.hashing import usable_threads
@@ -51,6 +54,8 @@ class MeanReader(NamedTuple):
 
 
 class Gradients:
+    hears_means = False  # it has a use for `mean_ready`
+
     def __init__(
         self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, device: torch.device = HOST
     ) -> None:
@@ -86,6 +91,7 @@ class Gradients:
 
         self._copy: NDArray[Any] | None = None  # room for a private copy of the mean
         self._lent: weakref.ref[NDArray[Any]] | None = None
+        self._loan: tuple[StorageWeakRef, NDArray[Any]] | None = None  # of a private mapping: see `lend`
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
         self._viewable = [
             p.dtype == self.torch_dtype and p.device == device and p.stride() == strides
@@ -164,6 +170,17 @@ class Gradients:
         """The spare half of the last pair, if there is one."""
         vector[: self.pairs].view(np.uint16)[self.count :] = 0
 
+    def least_to_send(self, sent_bytes: int) -> int:
+        """How many bytes hooks should gather before they write, when they have written so many."""
+        return 0
+
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        """See `interfaces.Replica.mean_ready`."""
+
+    def applying(self, token: int, decision: object) -> AbstractContextManager[None]:
+        """Surrounds an update, whose token says whether `install` may use what `mean_ready` heard."""
+        return nullcontext()
+
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
         """Make the mean the parameters' gradients.
 
@@ -171,6 +188,21 @@ class Gradients:
         then views of `mean` itself, unless it has to be widened or clipped. Otherwise they are a copy.
         """
         self._hand_out(mean, self._prepared(mean, clip_norm, read_only))
+
+    def lend(self, mean: NDArray[Any], clip_norm: float | None, is_private: bool) -> None:
+        """As `install`, for the script's hooks. A mean that is mapped copy-on-write needs no copy."""
+        flat = self._prepared(mean, clip_norm, read_only=is_private)
+        if flat.data_ptr() == mean.ctypes.data:
+            self._loan = StorageWeakRef(flat.untyped_storage()), mean  # type: ignore[no-untyped-call]
+        self._hand_out(mean, flat)
+
+    def end_loan(self) -> None:
+        """Once `.grad` is cleared. If a hook has kept one, its pages must not follow the stager's."""
+        loan, self._loan = self._loan, None
+        if loan and not loan[0].expired():  # type: ignore[no-untyped-call]
+            kept = loan[1].view(np.uint8)
+            kept[:: mmap.PAGESIZE] |= 0
+            kept[-1:] |= 0
 
     def stand_ins(self, mean: NDArray[Any], clip_norm: float | None) -> dict[Tensor, Tensor]:
         """For each parameter, a tensor in the same memory that has the gradient of a `read_only` install."""
@@ -253,9 +285,6 @@ class Gradients:
         self._lent = weakref.ref(room)
         return room
 
-    def _views_of(self, flat: Tensor) -> list[Tensor]:
-        return [flat.as_strided(*placing) for placing in self._placings]
-
     def _hand_out(self, mean: NDArray[Any], flat: Tensor, to: list[Tensor] | None = None) -> None:
         """The views are made anew each time: if we kept them, we could not tell when others do."""
         takers = to or self.parameters
@@ -279,7 +308,7 @@ class Gradients:
 
 
 def _clipping(values: NDArray[Any], clip_norm: float | None) -> float:
-    return 1.0 if clip_norm is None else min(1.0, clip_norm / (sums.norm(values) + 1e-6))
+    return 1.0 if clip_norm is None else min(1.0, clip_norm / (sums.norm(values, _in_parts) + 1e-6))
 
 
 def _as_tensor(values: NDArray[Any]) -> Tensor:
@@ -290,8 +319,8 @@ def _as_tensor(values: NDArray[Any]) -> Tensor:
         return torch.from_numpy(values)
 
 
-def _in_parts(work: Callable[[slice], object], count: int) -> None:
+def _in_parts(work: Callable[[slice], object], count: int, grain: int = int8.VALUES) -> None:
     """Call `work` on slices that cover `range(count)`, on a few threads if that is long."""
     parts = max(1, min(usable_threads(), count // VALUES_PER_THREAD))
-    starts = [count * part // parts // int8.VALUES * int8.VALUES for part in range(parts)]  # whole blocks
+    starts = [count * part // parts // grain * grain for part in range(parts)]
     side_by_side(work, [*map(slice, starts, [*starts[1:], count])])
