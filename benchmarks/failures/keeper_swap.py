@@ -8,6 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+import headrace
 from benchmarks.failures import on_slurm
 
 MOST = {"keeper_swap_gap_s": 2.0}
@@ -26,6 +27,7 @@ def measure(directory: Path) -> dict[str, Any]:
             on_slurm.train_for_a_while(user)
         last, replaced = on_slurm.latest_version(user), user.output(job).count("has caught up, and votes")
         figures = on_slurm.stop_and_judge(user, job)
-        times = [each.time for each in user.bring_home(keepers=3).versions() if first <= each.version <= last]
+    versions = headrace.Ledger.open(user.directory, at_hand=True).versions()
+    times = [each.time for each in versions if first <= each.version <= last]
     gap_s = round(max(later - earlier for earlier, later in pairwise(times)), 1)
     return {"keeper_swap_gap_s": gap_s, "keepers_replaced": replaced, **figures}
