@@ -6,7 +6,7 @@
 
 **Cause.** After a boot, nothing shows that a disk is not an old image of itself. So only one of the two logs is known to be current.
 
-**It is still open.** Take a second story, with the same beginning:
+**The wait is needed.** Take a second story, with the same beginning:
 
 1. As keeper 1 stops, an image of its disk is taken, and keeper 0 is cut off, with the stagers.
 2. Keepers 1 and 2 are started again. They are a majority, so with a new stager they must commit.
@@ -30,3 +30,6 @@ So any rule that goes on in the first story must either lose commits in the seco
 
 **That fix was worked through, and not built.** A directory in sight need not be the one in use. If keeper 2 has gone on from a copy on its own disk, its former directory has the right inode, member and addresses, and a log that ends early.
 Believing it gives the second story's loss. Nor would it help the first story, where that directory is destroyed.
+
+**Now a stated limit.** The behaviour has not changed, and [the guarantees](../../docs/reference/guarantees.md#what-cannot-be-detected) list it. What has changed is how long a run is exposed:
+a lost keeper can be [replaced](../replacing-a-keeper.md) within seconds, and after that a reboot meets three keepers that answer. `tests/etcd/test_cold_start.py` has the wait after a reboot, and `go-on`.

@@ -50,3 +50,16 @@ def test_a_checkpoint_is_deleted_only_once_a_confirmed_successor_is_on_this_disk
     timers.pop()()
     reads.pop()(True, False, True)
     assert set(removed) == {old}
+
+
+def test_a_pointer_is_reached_with_a_good_copy_of_its_checkpoint_or_of_a_later_one():
+    reads = []
+    host = SimpleNamespace(now=lambda: 1.0, after=lambda delay_s, action: None)
+    peers = SimpleNamespace(pointer=pointer_at(2), noted=pointer_at(2), confirmed=True)
+    files = SimpleNamespace(keep=lambda file, done: reads.append(done), is_collecting=lambda file: False)
+    repair = CheckpointRepair(
+        host, SimpleNamespace(checkpoints=list), peers, SimpleNamespace(checkpoints=files)
+    )
+    assert repair.has_reached(CommitPointer()) and not repair.has_reached(pointer_at(1))
+    reads.pop()(True, False, True)
+    assert [repair.has_reached(pointer_at(version)) for version in (1, 2, 3)] == [True, True, False]

@@ -136,3 +136,18 @@ def test_at_a_close_the_copy_is_whole_only_once_all_of_it_has_been_read(keeper, 
     keeper.elsewhere = elsewhere
     keeper.world.run(20, lambda: keeper.copy.caught_up)
     assert keeper.copy.caught_up and all(map(keeper.platter.holds, rotten))
+
+
+def test_an_empty_disk_reaches_a_pointer_only_with_every_segment_and_though_the_ledger_has_gone_on():
+    keeper = Keeper()
+    keeper.platter.files, goal = {}, keeper.pointer
+    oldest = min(keeper.elsewhere, key=lambda file: file.number)
+    data = keeper.elsewhere.pop(oldest)
+    keeper.start()
+    keeper.world.run(20)
+    assert len(keeper.segments()) == SEGMENTS - 1 and not keeper.copy.has_reached(goal)
+    keeper.elsewhere[oldest] = data
+    keeper.world.run(20)
+    keeper.pointer = replace(goal, segment=FileRef("segment", SEGMENTS + 1, 0, 8))
+    assert keeper.copy.has_reached(goal) and not keeper.copy.caught_up
+    assert not keeper.copy.has_reached(keeper.pointer)

@@ -99,7 +99,8 @@ class Keeper(Receiver):
         """
         self._compactor, self._store_waiting = compactor, store_waiting
         self._send_view = send_view
-        self.is_catching_up = is_replacement  # until its copy has once been whole
+        self.is_catching_up = is_replacement  # until its copy has reached `_goal`
+        self._goal: CommitPointer | None = None
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s, closed_here)
@@ -216,7 +217,7 @@ class Keeper(Receiver):
         self._blobs.tick(self._peers.clock())
         self._room.tick(self._history.ruined)
         if self.is_catching_up and self._peers.machine.has_caught_up:
-            self.is_catching_up = not self._has_all_files()
+            self._catch_up()
         leader = self.leader
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
@@ -254,10 +255,17 @@ class Keeper(Receiver):
             self._history.check_again()
         is_noted = (noted.segment, noted.archive) == (pointer.segment, pointer.archive)
         looked = self._repair.has_looked(since=self._closed_at)
-        return is_noted and looked and self._has_all_files()
+        return (
+            is_noted
+            and looked
+            and all(part.caught_up for part in (self._repair, self._history, self._ledger))
+        )
 
-    def _has_all_files(self) -> bool:
-        return all(part.caught_up for part in (self._repair, self._history, self._ledger))
+    def _catch_up(self) -> None:
+        """To its first confirmed commit pointer. No later file was counted on its predecessor's disk."""
+        goal = self._goal = self._goal or self._peers.pointer
+        has_files = self._repair.has_reached(goal) and self._ledger.has_reached(goal)
+        self.is_catching_up = not (has_files and self._history.has_all_that_is_left)
 
     def _step(self, event: ElectionEvent) -> None:
         for effect in self._election.step(event, self._peers.clock()):

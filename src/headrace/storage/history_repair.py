@@ -34,6 +34,10 @@ class HistoryRepair:
     def caught_up(self) -> bool:
         return not (self._urgent() or self._failed)
 
+    @property
+    def has_all_that_is_left(self) -> bool:
+        return not self._urgent() and self._failed.keys() <= self.ruined
+
     def check_again(self) -> None:
         self._unchecked = set(self._listed())
 

@@ -50,6 +50,12 @@ class CheckpointRepair:
         commit = self._peers.pointer.commit
         return self._held == (commit and commit.file)
 
+    def has_reached(self, pointer: CommitPointer) -> bool:
+        """Whether it has read a good copy of that pointer's checkpoint, or of a later one."""
+        return not pointer.commit or (
+            self._held is not None and self._held.number >= pointer.commit.file.number
+        )
+
     def found_bad(self, file: FileRef) -> bool:
         """Whether the last look was for this checkpoint, and left no good copy of it here."""
         return self._looked[0] == file and self._held is None
@@ -144,6 +150,13 @@ class LedgerRepair:
     @property
     def caught_up(self) -> bool:
         return self._lacks_nothing() and (self._last_look is None or self._last_look.has_read_all)
+
+    def has_reached(self, pointer: CommitPointer) -> bool:
+        """Whether it has every record up to that pointer. In a busy run it seldom has the very latest."""
+        archived = self._archive.through if self._archive else 0
+        whole_to = self._whole_to(self._archive.keep_from if self._archive else 1)
+        wanted = pointer.segment.number if pointer.segment else 0
+        return self._started and not self._lacking and max(archived, whole_to) >= wanted
 
     def _lacks_nothing(self) -> bool:
         pointer = self._peers.pointer
