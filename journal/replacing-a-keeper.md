@@ -44,7 +44,7 @@ A replacement is the loss of a disk, which [the keepers already survive](etcd.md
 | The operator is wrong, during an outage | An empty keeper that answers the roll call would do what `go-on` does, without its check of the witnesses. So a replacement needs a keeper in charge. |
 
 The second guard also refuses the obvious try, by etcd's own list of members. Asking the other keepers was the first idea, but one with a stale `run.toml` could then have stopped a sound one.
-**It has a gap:** if the lost keeper's member had just been removed from etcd, to join again, nothing there shows that the place is taken. The keeper under the edited list then joins etcd, and the others never call it. `status` still calls it silent at times, and `--replace-at` or a move mends that.
+**It has a gap:** if the lost keeper's member had just been removed from etcd, to join again, nothing there shows that the place is taken. The keeper under the edited list then joins etcd, and the others never call it. It gets no files, so `status` should call it behind, and starting it with `--replace-at` and its own address should mend that. Neither was tried.
 
 The newcomer counts for a checkpoint or a segment that it has itself synced, from its start. To leave it out of those would have it chase each commit afterwards. But no commit is shown on the strength of its note of the ledger, and it does not vote, until its copy is whole.
 
