@@ -13,7 +13,14 @@ A later move to that address then failed in about every second run: it took the 
 `python -m benchmarks failures --only keeper_swap` fails the three keepers' nodes in turn, in a job of seven nodes on real Slurm. Each of those nodes trains too. A version takes about 0.3 s.
 The figures are from four cores of a busy machine, which other tests shared.
 
-FIGURES
+| | Longest gap | Versions undone | Keepers replaced |
+|---|---|---|---|
+| Before, one run | 12.6 s, at the second failure | 27 | 0 |
+| After, two runs | 0.9 and 0.5 s | 0 | 3 |
+
+The first of those two was read from its ledger, as the benchmark's own last step was still wrong.
+The samples that were lost with the three stagers were 3,001 before, and 2,557 and 25,187 after. In the last run the leader was lost twice, and no leader saw the overload until its last 15 s, so the buffers were fuller.
+The logs suggest that each new leader needs over 20 s to see an overload. That was not followed up.
 
 The gap is that of losing a node, with the leader if it was there. The replacement itself adds none that shows: the two other members of etcd stay the quorum throughout, and neither restarts.
 From the job's order to the new keeper's vote took 5 to 6 s, with the start of its Python.
