@@ -16,6 +16,7 @@ from headrace.core.stored.eras import describe_forgotten
 from headrace.core.stored.records import Reason
 from headrace.core.stored.redundancy import describe_copies
 from headrace.protocol.run.drain import LAST_SAMPLES
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
@@ -30,10 +31,15 @@ STALLED_S = 5.0
 SETTLING_S = 5.0  # how long a new leader may take to hear from the feeders
 HANDOVER_S = 15.0  # how long an election may take before it counts as a failure
 KEEPER_TROUBLES = {  # by a keeper's state: what it means, and what to do
-    "silent": ("is dead, frozen or cut off", "start it again, or mend its links"),
+    "silent": (
+        "is dead, frozen or cut off",
+        "start it again, or mend its links; if its machine is gone for good, run "
+        "`headrace keeper RUN_DIR --index {index} --replace-at HOST:PORT` on another",
+    ),
     "disk_hung": ("has a disk that does not answer", "mend that disk"),
     "disk_full": ("has a disk that takes no more", "make room there, or see its log"),
     "etcd_down": ("has no working etcd", "see its log"),
+    "catching_up": ("has replaced another, and is still copying the run", "wait, or see its log"),
     "behind": ("does not keep up with the commits or the ledger", "check its disk and its links"),
 }
 
@@ -72,7 +78,7 @@ def succeeded(run: Situation) -> bool | None:
 
 def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """The verdict on a run that has not closed, and has no leader."""
-    keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
+    keepers, answering = ", ".join(keeper_addresses(run).current), len(replies.alive)
     old = f"these figures are {duration(seen['age_s'])} old"
     if seen.get("superseded"):
         old += " and are behind, as reached-N.json shows that the run got further"
@@ -344,7 +350,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     for keeper in () if run.finished else status.get("keepers", ()):
         if keeper["state"] != "ok":
             trouble, advice = KEEPER_TROUBLES[keeper["state"]]
-            name = f"keeper {keeper['index']}"
+            name, advice = f"keeper {keeper['index']}", advice.format(index=keeper["index"])
             evidence = f"it {trouble}, and {describe_copies(status)}"
             yield Finding("keepers", f"{name} {keeper['state'].replace('_', ' ')}", evidence, advice)
     if not run.finished and (late := run.in_state("late")):
