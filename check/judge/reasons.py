@@ -1,4 +1,4 @@
-"""Each sample's final fate is what happened to it. buffers.py judges `buffer_full` and `thinned`."""
+"""Each sample's final fate is what happened to it. buffers.py and spanning.py judge their own reasons."""
 
 from bisect import bisect
 from collections import Counter
@@ -9,9 +9,10 @@ from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
 from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
+from check.judge.spanning import OF_PIECES
 from check.records import Event
 
-FATAL_DEATHS = 3
+FATAL_DEATHS, FATAL_PUT_DEATHS = 3, 5
 UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
 NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
@@ -48,6 +49,11 @@ class Causes:
         self.cramped = {put["rank"] for put in ev.puts.values() if CRAMPED & set(put["dropped"])}
         self.outages = outages(ev)
         self.blows = [each for each in self.outages if each.kind != "trainer" and not each.is_absence]
+        for e in ev.events["ended politely"]:  # such a stager hands everything on
+            own = (each for each in self.blows if (each.kind, each.node) == ("stager", e["node"]))
+            self.blows.remove(
+                min((each for each in own if each.began >= e["t"]), key=lambda each: each.began)
+            )
         self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key
@@ -60,9 +66,9 @@ class Causes:
         self._upsets: dict[str, list[tuple[float, float]]] = {}
 
     @cached_property
-    def deaths(self) -> Counter[Sample]:
-        """For each sample, how many trainers were killed or failed while they held it, fresh."""
-        ev, deaths = self.ev, Counter[Sample]()
+    def _died_with(self) -> list[set[Sample]]:
+        """For each trainer: the fresh samples that it held, if it was killed or failed."""
+        ev, deaths = self.ev, []
         died = {e["life"] for e in ev.events["exit"] if e["code"]}
         for life in ev.trainers:
             held: set[Sample] = set()
@@ -73,8 +79,17 @@ class Causes:
                     held.difference_update(samples_of(ev.gradients[e["c"]]))
                 elif e["e"] in ("interrupted", "closed"):
                     held.clear()
-            deaths.update(held)
+            deaths.append(held)
         return deaths
+
+    @cached_property
+    def deaths(self) -> Counter[Sample]:
+        return Counter(key for held in self._died_with for key in held)
+
+    @cached_property
+    def put_deaths(self) -> Counter[tuple[int, int, int, str]]:
+        """By rank, incarnation, step and kind."""
+        return Counter(put for held in self._died_with for put in {key[:4] for key in held})
 
     @cached_property
     def died_in(self) -> set[tuple[str, int, int]]:
@@ -113,7 +128,7 @@ class Causes:
         elif fate.reason in OF_TARGETS and put:
             true = key[3] in PAIRED and self._lacked_a_target(put, fate.reason)
             ev.check("D6", true, "{} is dropped as {}, which is not true of its targets", key, fate.reason)
-        elif fate.state == "dropped":
+        elif fate.state == "dropped" and fate.reason not in OF_PIECES:
             ev.check("D5", self._happened(key, put, fate.reason), "{} is {}, which did not happen", key, fate)
 
     def _near(self, put: Event, some: list[Outage]) -> list[Outage]:
@@ -158,7 +173,7 @@ class Causes:
             uncopied = any(p and not p["kept"] and (cramped or "run_ended" in p["dropped"]) for p in later)
             return uncopied or (None in later and (self.ev.mix["interrupts"] or cramped))
         if reason == "no_target":  # particles may be in any put of a step, so they need all of it
-            by_id = "match" in RULES[put["kind"]]
+            by_id = "match" in RULES.get(put["kind"], {})
             return any(not p or (by_id and (p["by"], p["inc"], p["step"]) in self.died_in) for p in later)
         return bool(self.ev.mix["held_out"])  # held_out.py asks more
 
@@ -180,4 +195,6 @@ class Causes:
                 return self._was_upset(put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
+            case "fatal_put":
+                return self.put_deaths[key[:4]] >= FATAL_PUT_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own

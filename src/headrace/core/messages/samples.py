@@ -47,6 +47,7 @@ class Hello(Message):
 
 
 MOST_DEATHS_NOTED = 256  # for one block
+FATAL_TRIALS = 3  # see stager/samples/fatal_puts.py
 
 
 class Death(Struct, array_like=True, frozen=True):
@@ -66,6 +67,8 @@ class Block(Cargo):
     chance: Chance = 1.0  # that each sample had of being kept so far
     deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
     sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
+    # In a handover, if its put is a suspect: the samples whose trials it has failed, by their priorities.
+    failed: Annotated[tuple[Natural, ...], Meta(max_length=FATAL_TRIALS)] | None = None
 
 
 class Taken(Message):
@@ -73,6 +76,8 @@ class Taken(Message):
 
     blocks: int
     window: Natural = 0  # bytes of buffer that a stager may fill with the samples that it hands over
-    credit: Natural = 1 << 30  # no further block is sent while this many bytes are unanswered
+    # No further block is sent while this many bytes are unanswered. At 0, the sender hangs up once none is.
+    credit: Natural = 1 << 30
     crowded: bool = False  # feeders hold all of the stager's places, so others may be waiting for one
     most_bytes: Natural = 0  # of a block, for the sake of staging.memory_mb; 0 for any size
+    room: Natural = 0  # as `window`, for a stager that is about to end: it need not keep the stock even

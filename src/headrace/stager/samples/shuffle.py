@@ -104,6 +104,10 @@ class Inlet(Receiver):
         if self._view.clock() > at + SHOW_PROGRESS_S and self.link.received != received:
             self._answer()
 
+    def turn_away(self) -> None:
+        """Its sender hangs up, and so knows the fate of every block."""
+        self._answer()
+
     def reassure(self) -> None:
         """Tell a feeder that its blocks only wait, or it would take us for paused and dial another."""
         if self._sender not in self._view.members:
@@ -122,9 +126,12 @@ class Inlet(Receiver):
     def _answer(self) -> None:
         self._at_answer: tuple[int, float] = self.link.received, self._view.clock()
         self._answered, self._window = self._taken, self._shuffler.window
-        credit, most_bytes = self._shuffler.gate.credit, self._view.most_sample_bytes
+        credit = 0 if self._view.is_leaving else self._shuffler.gate.credit
+        most_bytes = self._view.most_sample_bytes
         most_bytes = int(most_bytes) if math.isfinite(most_bytes) else 0
-        self.link.send(Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes))
+        self.link.send(
+            Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes, self._shuffler.room)
+        )
 
 
 @dataclass(slots=True)
@@ -191,7 +198,10 @@ class Outlet(Receiver):
             self._view.event_buffer.note_passed(Held(span, hop, self._peer))
             self._view.event_buffer.note_sent(len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
-        self._window, self._credit = message.window, message.credit
+        self._window = message.room if self._view.is_leaving else message.window
+        self._credit = message.credit
+        if not (self._credit or self.unanswered):
+            self.close()
         self._on_room()
 
     def on_down(self, link: Link) -> None:
@@ -211,7 +221,7 @@ class Shuffler:
     def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
         self._view, self._on_samples = view, on_samples
         self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
-        self.eval_buffer = EvalBuffer(view)
+        self.eval_buffer = EvalBuffer(view, self.buffer.strikes)
         self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise
@@ -245,13 +255,26 @@ class Shuffler:
         return self.buffer.ready + self.buffer.served + self.passing_samples + queued
 
     @property
+    def _free_bytes(self) -> float:
+        return max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
+
+    @property
+    def room(self) -> int:
+        """As in Taken."""
+        return math.ceil(self._free_bytes / PARTNERS)
+
+    @property
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
-        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
+        free = self._free_bytes
         if level_bytes := self._bytes_for(self._stocking.level_s):
             lacking = max(0.0, level_bytes - self.stock_bytes)
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
         return math.ceil(free / PARTNERS)
+
+    @property
+    def has_senders(self) -> bool:
+        return bool(self._inlets)
 
     @property
     def crowded(self) -> bool:
@@ -270,13 +293,20 @@ class Shuffler:
         return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
     def accept(self, link: Link, hello: Hello) -> None:
-        if self._view.closing:
+        if self._view.closing or self._view.is_leaving:
             link.close()
         else:
             self.gate.watch(link)
             if hello.sender not in self._view.members:
                 self._feeder_links.add(link)
             self._inlets[link] = Inlet(self, self._view, link, hello)
+
+    def turn_senders_away(self) -> None:
+        for inlet in list(self._inlets.values()):
+            inlet.turn_away()
+        for outlet in self._outlets.values():
+            if not outlet.unanswered:  # a new link's first answer says how much room there is
+                outlet.close()
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -426,13 +456,20 @@ class Shuffler:
             return False
         demand_weights = view.assignment.samples.demand_weights
         bar = ENOUGH_DEMAND * sum(demand_weights.values()) * view.host.random.random()
-        return demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
+        return not view.is_leaving and demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
 
     def _on_gate_open(self) -> None:
         for outlet in self._outlets.values():
             if not outlet.down:  # its gate was shut too: it has not stalled
                 outlet.waiting_since = self._view.clock()
         self._shuffle()
+
+    def _on_room(self) -> None:
+        """A stager that is about to end cannot wait for the next tick."""
+        view = self._view
+        self._shuffle()
+        if view.is_leaving and view.assignment and not (view.event_buffer.full or self.buffer.is_busy):
+            self._hand_over(view.assignment.samples.handovers.get(view.me, []), keep_bytes=-1)
 
     def _reassure_feeders(self) -> None:
         for inlet in list(self._inlets.values()):
@@ -472,7 +509,7 @@ class Shuffler:
 
     def _outlet(self, peer: int) -> Outlet:
         if peer not in self._outlets:
-            self._outlets[peer] = Outlet(self._view, peer, self._shuffle)
+            self._outlets[peer] = Outlet(self._view, peer, self._on_room)
         return self._outlets[peer]
 
     def _keep(self, arrival: Arrival) -> None:
@@ -482,6 +519,8 @@ class Shuffler:
             event_buffer.drop(block.span, nbytes, Reason.TOO_LARGE)  # its sender has more room
             event_buffer.counts["holding"] -= len(block.span)
         elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
+            if block.failed is not None:
+                self.buffer.note_suspect(block.span.put, block.failed)
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
@@ -540,6 +579,7 @@ class Shuffler:
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
+                block.failed = self.buffer.fatal_puts.failed(stored.span.put)
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:
