@@ -29,6 +29,7 @@ With `--faults rolling_restart`, one stager in eight ran into the bound and lost
 
 ## Left open
 
+- **The check still finds a loss.** Run again after those two changes, with two stagers of `unseen_mb = 16` and three crowded cores, one stager in eight again ran into the bound, and lost 1,726 samples. The likely cause is that the other's buffer was over half full, so that it had no room and was not paired. That is not proved. The next thing to try is to let a leaving stager fill buffers nearly to the top (`HUNGRY_FILL` in `keeper/flow/balance.py` and `Shuffler.room`).
 - What does not fit in half of the others' buffers, or does not get there in time, is `lost` as before. So is everything if the leader falls meanwhile.
 - Samples that a retrain has undone, and that wait to be served again, do not move.
 - The leader still declares the stager lost, so `status` mentions it for a minute.
