@@ -91,6 +91,8 @@ from headrace.core.messages.keepers import (
     Collect,
     FileChunk,
     Heartbeat,
+    KeepersReplaced,
+    KeeperView,
     Knock,
     DiskRoom,
     DiskSpace,
@@ -98,6 +100,7 @@ from headrace.core.messages.keepers import (
     Stop,
     Stored,
     WantFile,
+    WhoKeeps,
 )
 from headrace.core.messages.following import (
     Follow,
@@ -159,6 +162,8 @@ __all__ = [
     "HeldOutSamples",
     "Hello",
     "Keep",
+    "KeeperView",
+    "KeepersReplaced",
     "KeptMean",
     "Knock",
     "Lane",
@@ -222,6 +227,7 @@ __all__ = [
     "WantStripes",
     "WantTrace",
     "WantUpdates",
+    "WhoKeeps",
     "Withdrawn",
     "Written",
     "all_messages",
