@@ -73,6 +73,8 @@ class Declaration(ctypes.Structure):
         ("axes", POINTER(c_int64)),
         ("targets", c_int64),
         ("edge", c_int64),
+        ("domain", Axes),
+        ("coarsen", c_int64),
     )
 
 
