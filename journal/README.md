@@ -26,6 +26,9 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | A faulty node's step | It still rests on that node alone if every other is lost, has left or, among three or more, is cut from it; or if a stop's deadline passes | [unchecked steps](unchecked-steps.md) |
 | Two nodes | A pause of one stops the other after a log of updates (8044). The check's R2 and R3 make no allowance for that. | [unchecked steps](unchecked-steps.md) |
 | `chance` | It leaves out a put that wins its draw and is then cut, as in the first step of a shortage. A light kind is thinned with a rare heavy one. | [one share](one-share.md) |
+| A moment that is corrupted in memory | Among several trainers it is found only in the next step, after the copy is overwritten, so that replica then needs a peer | [the round's end](round-end.md) |
+| A rank that blows up | Its samples whose NaN the script masks are dropped with the others | [bad samples](bad-samples.md) |
+| An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
 | "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
@@ -42,11 +45,15 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
-| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, `stream`, and a full-rate slice in a new virtual machine. The cutting of small tiles, in most runs. | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Scale | At 2,048 stagers the leader's tail and its thread, which wait for rows' offers. The modelled pace at 2,048 was not run, and nothing has run on machines since the new slices. A lossy node (N84), standstills (N58), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| The trainers' pace | The three mid-size cases gain 1.06 to 1.17, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. A late mean was not tried. | [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
+| A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
+| Samples that span ranks | `join_ratio` for small tiles, and `put_ratio` at 64 KB. `shared`, particles and a moving window are not built. | [spanning](spanning.md), [from C](spanning-from-c.md) |
+| Failures in the night | Fatal samples undo versions, and kill 8 trainers for a target of 4. Keeping the updates since the last commit was not tried. | [bad samples](bad-samples.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds pass, and a second reader has open points | [the last checks](last-checks.md) |
-| Size | `src/` has 90,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
+| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. The keepers' replacement and the handling of bad samples have had no independent tester. | [the last checks](last-checks.md) |
+| Size | `src/` has 97,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
