@@ -60,8 +60,8 @@ No sample had a wrong byte. Under a tenfold overload the sum of `1 / chance` was
 - [Many small fields were given up while they stood in line](bugs/fields-given-up-in-line.md).
 - [Borrowed cells were not charged to the node's memory](bugs/borrowed-cells-beyond-memory.md).
 - [An heir missed a target's step at which its rank had no box](bugs/heir-misses-a-target-with-no-box.md).
-- A rank whose *first* box came 12 s late cost 13 of 40 fields (N141). Later in a run, 8 s cost nothing, since the rank is then known.
-  The census could wait while it has seen fewer ranks than the settings name. But a rank that is restarted alone, or one that never puts the kind, would then hold every ring for good, so that needs a second and longer patience. It was not built.
+- [A rank whose *first* box came 12 s late cost 13 of 40 fields](bugs/late-first-box.md) (N141). Later in a run, 8 s cost nothing, since the rank is then known.
+  The census could wait while it has seen fewer ranks than the settings name. But a rank that is restarted alone, or one that never puts the kind, would then hold every ring for good, so I thought that it needed a second and longer patience. Half a ring proved to be bound enough.
 
 **In the outside check** ranks fail, restart and go back one at a time, after which their boxes rightly join with no others. Making them one MPI job would have changed what every fault does.
 So they stay independent, which tests that two starts or attempts never mix, and `check/cluster/relaunch.py` starts them again together once a fault is over. They keep in step, and agree on their last step, through a small file.

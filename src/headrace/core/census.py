@@ -1,10 +1,14 @@
 """Counts the boxes of a kind that spans ranks: which steps are complete, and whether their boxes fit.
 
 The leader does so for a history that several feeders share, and a feeder for one that it has to itself.
-Nobody is told how many ranks there are. A step is *complete* once its boxes have as many cells as the domain.
+The number of ranks need not be told. A step is *complete* once its boxes have as many cells as the domain.
 Every sample that begins in it then has an owner, which has said that it needs the step. A step that every
 known rank has left, and that stays short for the whole patience, is given up. So is one, at once, in which a
 rank had no slot to record a box.
+
+A rank is known only from its first put. So a history is *beginning*, and no step counts as left, until a step
+is complete or every declared rank is known. That wait also ends once a lender has no more room for it, or the
+known ranks have all ended, or the run stops.
 
 Cells alone would miss a gap that hides behind an overlap. So each box has a *signature*, and those of a
 region's parts add up to the region's only if they cover each of its cells once.
@@ -63,6 +67,8 @@ class Census:
     def __init__(self, history: BoxHistory) -> None:
         self.mark = LendingMark(history)
         self.most_lenders = 0  # that there have been. While one is away, a short step need have no gap.
+        self._most_ranks = 0  # likewise
+        self._declared_ranks = 0
         self._short_since: dict[int, float] = {}  # by step
         self._judged: set[bool] = set()  # whether a complete step has had a sentence, and a short one
 
@@ -73,7 +79,16 @@ class Census:
             for boxes in lending.steps:
                 if boxes.step >= mark.below:
                     by_step[boxes.step].append((lending, boxes))
-        mark.reached = min(lending.reached for lending in lendings)
+        self._most_ranks = max(self._most_ranks, sum(lending.ranks for lending in lendings))
+        self._declared_ranks = lendings[0].declared_ranks
+        mark.is_beginning = (
+            mark.is_beginning
+            and all(sum(boxes.cells for _, boxes in parts) < math.prod(domain) for parts in by_step.values())
+            and not 0 < self._declared_ranks <= self._most_ranks
+            and all(lending.can_wait for lending in lendings)
+            and any(lending.is_running for lending in lendings)
+        )
+        mark.reached = 0 if mark.is_beginning else min(lending.reached for lending in lendings)
         self.most_lenders = max(self.most_lenders, len(lendings))
         short_since, self._short_since = self._short_since, {}
         below, is_held_up = mark.below, False
@@ -111,6 +126,11 @@ class Census:
         rows = unpack_rows(b"".join(each.layouts[boxes.layout] for each, boxes in parts), 1 + 2 * len(domain))
         if what := misfit(domain, [tuple(row) for row in rows.tolist()]):
             sentence = f"{step_of_kind(self.mark.history, step)}, {what}"
+            if not is_complete and self._most_ranks < self._declared_ranks:
+                sentence += (
+                    f" Only {self._most_ranks:,} of {self._declared_ranks:,} ranks were heard, "
+                    "so the box may just be late."
+                )
             self.mark.misfits = [*self.mark.misfits, sentence[:LONGEST_SENTENCE]]
 
 

@@ -46,6 +46,7 @@ class Holder:
     step: int = 0  # its latest
     has_left: bool = False
     has_finished: bool = False  # it left between two steps
+    is_running: bool = True  # its rank, which may have gone on to another history
     loans: deque[BoxLoan] = field(default_factory=deque)  # the oldest first
     nbytes: int = 0  # of those
     tallied: deque[range] = field(default_factory=lambda: deque(maxlen=MOST_TALLIES))  # steps with no slot
@@ -70,8 +71,9 @@ class LentStep:
 
 
 class Loans:
-    def __init__(self, history: BoxHistory, cut: Cut, now: float) -> None:
+    def __init__(self, history: BoxHistory, cut: Cut, declared_ranks: int, now: float) -> None:
         self.history, self.cut = history, cut
+        self._declared_ranks = declared_ranks
         self.holders: dict[RingReader, Holder] = {}
         self.mark = LendingMark(history)
         self.census = Census(history)  # for as long as the leader keeps none
@@ -156,7 +158,7 @@ class Loans:
         for loan in early:
             _give_back(holder, loan)
 
-    def lending(self, needs_from: int, is_stopped: bool) -> Lending:
+    def lending(self, needs_from: int, is_stopped: bool, has_room: bool) -> Lending:
         """Once the run has stopped, nobody is to wait for a rank's later steps."""
         holders, layouts, steps = self.holders.values(), dict[bytes, int](), []
         reached = min((END if holder.has_left else holder.step for holder in holders), default=END)
@@ -176,9 +178,12 @@ class Loans:
             (t.start, t.stop) for holder in holders for t in holder.tallied if t.stop > self._freed_below
         ]
         reached = END if is_stopped else reached
+        can_wait = self.mark.is_beginning and has_room and not tallied and len(steps) <= MOST_STEPS // 2
+        is_running = not is_stopped and any(holder.is_running for holder in holders)
         return Lending(
-            self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from, tallied
-        )
+            self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from, tallied,
+            len({holder.ring.rank for holder in holders}), self._declared_ranks, can_wait, is_running,
+        )  # fmt: skip
 
 
 def _give_back(holder: Holder, loan: BoxLoan) -> None:

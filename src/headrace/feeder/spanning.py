@@ -127,7 +127,8 @@ class Spanning:
         member = self._config.simulation.member_of(put.rank)
         history = BoxHistory(member, ring.start_number, entry.box, put.kind, _digest(recipe))
         if (loans := self._loans.get(history)) is None:
-            loans = self._loans[history] = Loans(history, recipe.cut, self._clock_s)
+            ranks = self._config.simulation.ranks_per_member or self._config.simulation.ranks
+            loans = self._loans[history] = Loans(history, recipe.cut, ranks, self._clock_s)
         self.address = self.address or self._open_port()
         if ring not in loans.holders:
             self.leave(ring, has_finished=True, kind=put.kind)
@@ -156,10 +157,12 @@ class Spanning:
                 holder.step = tally.last_step
 
     def leave(self, ring: RingReader, has_finished: bool, kind: str | None = None) -> None:
-        """The rank puts no more in its present histories: of all kinds, or of one."""
+        """The rank puts no more in its present histories: of one kind, or of all, since it has ended."""
         for history, loans in self._loans.items():
-            if (holder := loans.holders.get(ring)) and not holder.has_left and kind in (None, history.kind):
-                holder.has_left, holder.has_finished = True, has_finished
+            if (holder := loans.holders.get(ring)) and kind in (None, history.kind):
+                holder.is_running = kind is not None
+                if not holder.has_left:
+                    holder.has_left, holder.has_finished = True, has_finished
 
     def drop(self, reason: Reason, ring: RingReader, put_before: float = inf) -> None:
         """Gives up so old a part of a ring, but for windows that wait for the rank's own targets."""
@@ -178,8 +181,13 @@ class Spanning:
         self._lender.hang_up(inf)
 
     def lendings(self) -> list[Lending]:
-        needs_from = self._needs_from()
-        return [loans.lending(needs_from.get(loans, END), self._is_stopped) for loans in self._loans.values()]
+        needs_from, crowded = self._needs_from(), self._over_half()
+        return [
+            loans.lending(
+                needs_from.get(loans, END), self._is_stopped, crowded.keys().isdisjoint(loans.holders)
+            )
+            for loans in self._loans.values()
+        ]
 
     def hear(self, news: FeederAssignment) -> None:
         now, self._every_s = self._host.now(), news.every_s
@@ -242,17 +250,31 @@ class Spanning:
             self._event_buffer.misfits.append(sentence[:LONGEST_SENTENCE])
 
     def _free(self) -> None:
-        needs_from = self._needs_from()
+        needs_from, crowded = self._needs_from(), self._over_half()
         for history, loans in list(self._loans.items()):
             needed = needs_from.get(loans, END)
             # By now the leader would have named it, if another node had it too.
             if self._clock_s > loans.listed_at + patience_s(self._every_s):
-                own = [loans.lending(needed, self._is_stopped)]
+                own = [loans.lending(needed, self._is_stopped, crowded.keys().isdisjoint(loans.holders))]
                 self._heed(loans, loans.census.count(own, self._clock_s, self._patience_s), is_teller=True)
             loans.free_below(min(needed, loans.mark.below))
             if loans.has_ended and loans.is_empty and needed == END:
                 del self._loans[history]
                 self._lenders.pop(history, None)
+
+    def _over_half(self) -> dict[RingReader, list[Loans]]:
+        """The rings of which boxes take more than half, each with its histories."""
+        by_ring: defaultdict[RingReader, list[Loans]] = defaultdict(list)
+        for loans in self._loans.values():
+            for ring in loans.holders:
+                by_ring[ring].append(loans)
+        crowded = {}
+        for ring, histories in by_ring.items():
+            holders = [loans.holders[ring] for loans in histories]
+            most_bytes, most_puts = _half_of(ring)
+            if sum(h.nbytes for h in holders) > most_bytes or sum(len(h.loans) for h in holders) > most_puts:
+                crowded[ring] = histories
+        return crowded
 
     def _keep_to_half(self) -> None:
         """Of each ring's bytes and slots. The oldest go first.
@@ -260,18 +282,9 @@ class Spanning:
         This is for a mark that stands still. A ring that is merely small must fill, so that its rank keeps
         fewer steps, by a draw that is in their chance.
         """
-        by_ring: defaultdict[RingReader, list[Loans]] = defaultdict(list)
-        for loans in self._loans.values():
-            for ring in loans.holders:
-                by_ring[ring].append(loans)
-        for ring, histories in by_ring.items():
+        for ring, histories in self._over_half().items():
             holders = [loans.holders[ring] for loans in histories]
-            most_bytes, most_puts = ring.room_bytes // 2, ring.geometry.slots // (2 * SLOTS_A_PUT)
-            if (
-                sum(h.nbytes for h in holders) <= most_bytes
-                and sum(len(h.loans) for h in holders) <= most_puts
-            ):
-                continue
+            most_bytes, most_puts = _half_of(ring)
             spare = []
             for loans, holder in zip(histories, holders, strict=True):
                 needed = {s for each in self._assemblies.values() if each.loans is loans for s in each.steps}
@@ -410,6 +423,11 @@ class Spanning:
         self._borrowed_bytes, self._lacks_room = self._borrowed_bytes - assembly.room_bytes, False
         if self._due:
             self._tick_in(0)
+
+
+def _half_of(ring: RingReader) -> tuple[int, int]:
+    """In bytes and in puts."""
+    return ring.room_bytes // 2, ring.geometry.slots // (2 * SLOTS_A_PUT)
 
 
 def _too_large(kind: str, needed: int, room: float) -> str:

@@ -43,6 +43,10 @@ class Lending(Struct, array_like=True):
     reached: int  # its ranks have left every step before this
     needs_from: int  # the first step of its oldest unsent sample, or END
     tallied: list[tuple[int, int]] = []  # ranges of steps in which some put had no slot in its ring
+    ranks: int = 0  # that have put in this history
+    declared_ranks: int = 0  # of the whole member, or 0 if the settings do not say
+    can_wait: bool = False  # for unseen ranks: it has room, and has not heard that the beginning is over
+    is_running: bool = False  # one of its ranks still is, perhaps in a later history, and so is the run
 
     @property
     def nbytes(self) -> int:
@@ -57,6 +61,7 @@ class LendingMark(Struct, array_like=True):
     misfits: list[Name] = []  # sentences about boxes that overlap or leave a gap
     teller: int = 0  # the feeder that is to put those in the ledger
     counted: int = 0  # every earlier step is complete, or has been given up
+    is_beginning: bool = True  # ranks may be unseen, so `reached` is 0: see core/census.py
 
 
 Atlas = list[tuple[BoxHistory, list[tuple[str, bytes]]]]  # each lender's address and boxes
