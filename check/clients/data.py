@@ -23,6 +23,7 @@ GIANT_SAMPLES, GIANT_KB = 1100, 64
 PAIRED = ("mesh", "parts", "field")  # the kinds that have targets
 PROMISES = {"parts": ("I1", "I4"), "mesh": ("I2", "I3"), "ghosted": ("I2",)}  # of a sample, and a target
 PROMISES |= dict.fromkeys(spanning.RULES, ("I9", "I9"))
+ODD_SAMPLES = {"blown": 2, "deadly": 24}  # in a step, of the kinds that only an order has a rank put
 UNITS = {"u": {"unit": "V"}}
 RULES: dict[str, dict[str, Any]] = {
     "mesh": {
@@ -71,6 +72,12 @@ def giant(salt: int, step: int) -> Array:
     for index in range(GIANT_SAMPLES):
         array[index] = padding(salt, step, [index], GIANT_KB)
     return array
+
+
+def odd_values(kind: str, salt: int, step: int, index: ArrayLike) -> Array:
+    x = rows(salt, step, index)[0]
+    x[:, 0, 0] = np.nan if kind == "blown" else 0
+    return x
 
 
 def boxes(step: int, many: bool) -> list[Box]:
@@ -125,6 +132,11 @@ def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tu
             due = {"x": x[0], "tail": tails[0], "mark": MARK, "pad": padding(salt, step, [index], kb)[0]}
         elif kind == "giant":
             due = {"pad": padding(salt, step, [index], GIANT_KB)[0]}
+        elif kind in ODD_SAMPLES:
+            got["x"], due = (
+                got["x"].view(np.uint32),
+                {"x": odd_values(kind, salt, step, [index])[0].view(np.uint32)},
+            )
         elif kind == "parts":
             due = _bunch(salt, step, index, targets)
         elif kind in spanning.RULES:

@@ -16,7 +16,7 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
-from headrace.core.messages.past import PastBlock, PastSent, WantPast
+from headrace.core.messages.past import Bequest, PastBlock, PastSent, WantPast
 from headrace.core.messages.relay import (
     Farewell,
     FeederJoin,
@@ -91,6 +91,8 @@ from headrace.core.messages.keepers import (
     Collect,
     FileChunk,
     Heartbeat,
+    KeepersReplaced,
+    KeeperView,
     Knock,
     DiskRoom,
     DiskSpace,
@@ -98,6 +100,7 @@ from headrace.core.messages.keepers import (
     Stop,
     Stored,
     WantFile,
+    WhoKeeps,
 )
 from headrace.core.messages.following import (
     Follow,
@@ -128,6 +131,7 @@ __all__ = [
     "AvoidCard",
     "BatchRef",
     "Begin",
+    "Bequest",
     "Block",
     "Bye",
     "Cargo",
@@ -158,6 +162,8 @@ __all__ = [
     "HeldOutSamples",
     "Hello",
     "Keep",
+    "KeeperView",
+    "KeepersReplaced",
     "KeptMean",
     "Knock",
     "Lane",
@@ -221,6 +227,7 @@ __all__ = [
     "WantStripes",
     "WantTrace",
     "WantUpdates",
+    "WhoKeeps",
     "Withdrawn",
     "Written",
     "all_messages",
