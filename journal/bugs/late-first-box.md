@@ -20,6 +20,6 @@ I first ended the wait when the known ranks had left the *history*. A feeder tha
 
 **What is left.** A rank still loses steps if it is late by more than half a ring and the patience, or if its first box comes over the patience after all the others have ended.
 To wait for it then would be to wait with rings that no longer fill, so nothing would end the wait, and its puts could hold the feeder's room for borrowing against later starts and members.
-Seed 37 of the outside check was not run again.
+Seed 37 of the outside check was run again once, for 30 s of faults, and closed. Whether a feeder lagged as far in it is not known.
 
 **Test.** `tests/spanning/test_beginning.py`.
