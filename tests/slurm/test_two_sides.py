@@ -72,7 +72,8 @@ def test_each_side_has_a_job_that_is_retrained_or_requeued_while_the_other_goes_
         state, said = user.await_end(job)
         assert (state, user.job(job)["Restarts"]) == ("COMPLETED", restarts), said
     user.check_whatever_happened(ledger := user.bring_home(keepers=1))
-    trained_on = {tuple(sample) for step in user.notes.read("step") for sample in step.fresh}
+    stepped = user.notes.read("step") + user.notes.read("cut")
+    trained_on = {tuple(sample) for step in stepped for sample in step.fresh}
     assert set(samples(ledger, "used")) <= trained_on
 
 

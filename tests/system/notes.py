@@ -7,6 +7,11 @@ from pathlib import Path
 from types import SimpleNamespace
 
 
+def fresh_of(batch):
+    kinds = batch.kinds.values()
+    return [s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new]
+
+
 class Notes:
     def __init__(self, directory):
         self.directory = Path(directory)
@@ -18,10 +23,8 @@ class Notes:
 
     def write_step(self, name, trainer, outcome, batch, wrong, **more):
         """A batch was trained on. `wrong` lists whatever in it was not what had been put."""
-        kinds = batch.kinds.values()
-        fresh = [s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new]
         which = {"name": name, "id": trainer.id, "number": outcome.number, "version": outcome.version}
-        self.write("step", **which, size=len(batch), fresh=fresh, wrong=wrong, **more)
+        self.write("step", **which, size=len(batch), fresh=fresh_of(batch), wrong=wrong, **more)
 
     def write_evaluation(self, version, batch, loss, wrong, training):
         """A held-out batch was scored. `training` is the mode that the model was in."""

@@ -9,7 +9,7 @@ import torch
 
 import headrace
 from tests.system.model import Model, digest
-from tests.system.notes import Notes
+from tests.system.notes import Notes, fresh_of
 from tests.system.samples import STREAMS, fingerprint
 
 CLIP_NORM = 0.25
@@ -79,9 +79,13 @@ try:
         loss = loss_of(batch)
         loss.backward()
         time.sleep(options.compute_s + (next(slow_steps_s) if notes.raised("be-slow") else 0))
-        outcome = trainer.step(loss)
-        wrong = [field for samples in batch.kinds.values() for field in wrong_fields(samples)]
-        notes.write_step(name, trainer, outcome, batch, wrong)
+        try:
+            outcome = trainer.step(loss)
+            wrong = [field for samples in batch.kinds.values() for field in wrong_fields(samples)]
+            notes.write_step(name, trainer, outcome, batch, wrong)
+        except SystemExit:  # at Slurm's SIGTERM. The gradient may still count, and be committed on exit.
+            notes.write("cut", fresh=fresh_of(batch))
+            raise
         while notes.raised("be-busy"):  # as with a long validation
             time.sleep(0.05)
         if notes.raised(f"leave-{name}"):
