@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "5b96322d664d17f1",
+    9: "0ca0b1cfdcbb135d",
 }
 
 RECORDS = {
