@@ -103,11 +103,11 @@ def test_a_requeued_job_runs_the_retrains_command_whatever_was_launched_since(
         machine.pointer.retrains = 1
     for number in "234":  # the launch of 3 is a later command of its script
         begin_with_own_command(machine.run, ["typo"], 20, number)
-    monkeypatch.setattr("headrace.launch.slurm.job.Nodes", lambda *given: given[-1])
+    monkeypatch.setattr("headrace.launch.slurm.job.Nodes", lambda *given: Mock(given=given[-1]))
     for name in "SLURM_JOB_ID", "SLURMD_NODENAME":
         monkeypatch.setenv(name, job)
     started = Mock(run=machine.run, _allocation=Mock(id=job, requeues=requeues), _options=Mock(training=OLD))
-    spec = SlurmJob._start_nodes(started)
+    spec = SlurmJob._start_nodes(started).given
     assert (spec.training, spec.training_cwd) == ((NEW, os.getcwd()) if follows else (OLD, None))
 
 
