@@ -52,7 +52,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Failures in the night | Fatal samples undo versions, and kill 8 trainers for a target of 4. Keeping the updates since the last commit was not tried. | [bad samples](bad-samples.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. The keepers' replacement and the handling of bad samples have had no independent tester. | [the last checks](last-checks.md) |
+| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. Its clause for `fatal_put`, like the simulator's, asks only for five deaths, and would pass N150. | [the last checks](last-checks.md) |
 | Size | `src/` has 97,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.

@@ -128,6 +128,17 @@ def test_one_refusal_among_masked_samples_costs_one_batch_at_most_and_no_trial()
     assert node.outcomes["refused"] == 1 and 0 < node.sound_lost <= 16
 
 
+def test_masked_ranks_are_cleared_after_a_spell_of_refusals_though_another_stays_guilty():
+    def samples_of(rank, _):
+        return [BAD if rank == 3 else LAND if rank < 2 else SOUND] * 4
+
+    node = Node()
+    node.run(range(50), samples_of, lambda _: True)
+    assert {rank for rank, _ in node.buffer.strikes.guilty} == {0, 1, 3}
+    node.run(range(50, 250), samples_of)
+    assert {rank for rank, _ in node.buffer.strikes.guilty} == {3}
+
+
 def test_masked_samples_are_trained_on_again_after_a_spell_of_refusals():
     node = Node()
     node.run(range(50), lambda *_: [LAND, SOUND] * 2, lambda _: True)

@@ -113,7 +113,8 @@ def test_statistics_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silen
 
     batch = next(trainer.batches(4))  # a step carries the change
     model.seen.copy_(batch["x"].sum())
-    assert trainer.step(backward(model, batch)).applied and model.seen == 8 + 4
+    # Twice it has hung up with samples in hand, so this batch may be a short one, to try them.
+    assert trainer.step(backward(model, batch)).applied and model.seen == 2 * len(batch) + len(batch)
 
 
 @pytest.mark.parametrize("when", ["between batches", "with a batch fetched", "between loops", "on_version"])

@@ -25,6 +25,7 @@ from headrace.stager.samples.blocks import Draw, StoredBlock
 
 Source = tuple[int, str]
 SUSPECT, GUILTY = 2, 3  # strikes
+ALONE_EVERY = 8  # trials of the guilty. More would waste gradients on those that deserve it.
 MOST_REFUSALS = 3  # of an untainted sample, which may be the trouble all the same
 
 
@@ -102,6 +103,15 @@ class Strikes:
             for source in sort_out(struck)[1]:
                 del self._counts[source]
                 self.guilty.pop(source, None)
+
+    def choose_guilty(self, draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:
+        """Those to try now, and the rest. Now and then it is one source alone, which can be cleared."""
+        if self._refusals % ALONE_EVERY:
+            return draws, []
+        sources = sorted({source_of(draw.block) for draw in draws})
+        chosen = sources[self._refusals // ALONE_EVERY % len(sources)]
+        own = [draw for draw in draws if source_of(draw.block) == chosen]
+        return own, [draw for draw in draws if source_of(draw.block) != chosen]
 
     def set_apart(self, draws: list[Draw]) -> tuple[list[Draw], dict[Source | None, list[Draw]]]:
         """The samples for an ordinary batch, and those for each trial. The guilty share one, under None."""

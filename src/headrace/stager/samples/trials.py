@@ -24,7 +24,10 @@ def keep_tainted_apart(buffer: ReplayBuffer, draws: list[Draw]) -> list[Draw]:
     fresh, replays = [draw for draw in usual if draw.fresh], [draw for draw in usual if not draw.fresh]
     source = next((source for source in trials if source), None)  # a suspect goes first
     if source or count_of(trials[None]) >= count_of(fresh):
-        usual = trials.pop(source) + replays
+        tried = trials.pop(source)
+        if source is None:
+            tried, trials[None] = buffer.strikes.choose_guilty(tried)
+        usual = tried + replays
         if count_of(usual) < min(size, FEWEST_SAMPLES):  # BatchNorm refuses one sample alone
             usual, fresh = usual + fresh[:1], fresh[1:]
         buffer.give_back(fresh)
