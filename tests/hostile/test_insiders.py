@@ -25,6 +25,7 @@ from headrace.core.messages import (
     FeederReports,
     Gradient,
     Hello,
+    KeepersReplaced,
     Lane,
     Saved,
     Slice,
@@ -49,6 +50,11 @@ HUGE = 2**62
 LINKS_FOR_EACH_MESSAGE = 6
 
 
+def is_no_news(message):
+    """News of a keeper's replacement goes ahead of the answer."""
+    return not isinstance(message, KeepersReplaced)
+
+
 class Insider:
     def __init__(self, target):
         self.target, self.run = target, target.run
@@ -56,7 +62,7 @@ class Insider:
         self.relay, self.rings = target.ports("feeder-0")
         self.sessions = self.run.local_address("stager", "stager-0")
         with proved(self.keeper, self.run, FeederJoin(7, "")) as sock:
-            layout = msgspec.msgpack.decode(next(messages(sock)).layout, type=Layout)
+            layout = msgspec.msgpack.decode(next(filter(is_no_news, messages(sock))).layout, type=Layout)
         self.model, self.stagers = layout.model, layout.members()
         (self.stager,) = [member for member in self.stagers if member.name == "stager-0"]
 
@@ -72,7 +78,7 @@ class Insider:
 
     def pointer(self):
         with self.dial(self.keeper, Ask()) as sock:
-            return next(messages(sock)).pointer
+            return next(filter(is_no_news, messages(sock))).pointer
 
     def ways_in(self):
         """Each port, both at its first message and in each state that a good opening leads to."""

@@ -91,7 +91,7 @@ class RealHost:
         self._network = LinkContext(
             loop, run.link_key, contexts(run), run.config.run.lost_after_s, cards=Cards(cards)
         )
-        self._keepers = self._network.keepers = keeper_addresses(run)
+        self._keeper_addresses = self._network.keepers = keeper_addresses(run)
         self._bulk_under_tls = run.config.run.tls == "all"
         self._names, self._detours = Names(loop), Detours(loop, self._network.cards)
         self._network.watch = self._detours.watch
@@ -99,7 +99,7 @@ class RealHost:
         self._listeners: list[Listener] = []
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
-        address = self._keepers.locate(address)
+        address = self._keeper_addresses.locate(address)
         link = SocketLink(self._network, address, receiver, tls=self._bulk_under_tls or not bulk)
         self._names.find(address, link.connect)
         if "," in address:
