@@ -72,3 +72,12 @@ The round's end is the largest loss in all three, and is longer than DDP's in ea
 | `churning` | 0.570, 0.558, 0.558 | 0.592, 0.589, 0.591 | 1.06 | 0.22; 0.18 |
 
 All three miss. In `heavy` the round's end is still a third of the time, and two thirds of that is [the stagers' sum](round-end.md), which begins only at `step`. So the exchange is next, and not the trainer.
+
+`heavy` and `hooked` ran so again at e8da697f, for their held-out loss at equal time. It is lower in both. `churning`'s was not read.
+
+| Case | Share at 29413084 | At e8da697f | Held-out loss before | After |
+|---|---|---|---|---|
+| `heavy` | 0.427, 0.464, 0.504 | 0.514, 0.483, 0.526 | 0.121, 0.114, 0.085 | 0.080, 0.095, 0.077 |
+| `hooked` | 0.423, 0.436, 0.431 | 0.506, 0.493, 0.505 | 0.135, 0.124, 0.131 | 0.089, 0.092, 0.086 |
+
+`heavy`'s ranges overlap here, so its gain of 1.11 is within the old code's spread.

@@ -170,7 +170,7 @@ for batch in trainer.batches(16):
 
 def separate_machines(here):
     """This machine plays them all."""
-    make, start, _ = Page("docs/guides/machines.md").blocks("sh")
+    make, start, *_ = Page("docs/guides/machines.md").blocks("sh")
     keeper, simulate, train = (line.partition("#")[0] for line in start.splitlines())
     (here / "simulate.py").write_text(IMPORTS + PAIRS + UNTIL_STAGED)
     (here / "train.py").write_text(IMPORTS + MODEL + FRAMEWORKS.block_with("def transform"))
