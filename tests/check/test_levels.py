@@ -1,9 +1,11 @@
 """A real process and a real directory leak, and the readings must say so."""
 
 import mmap
+import multiprocessing
 import os
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -91,7 +93,7 @@ def test_a_change_of_keeper_or_a_passing_file_hides_no_growth(tmp_path, standby,
     assert grown(levels) == found
 
 
-def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_is_read(tmp_path):
+def rises_of_a_feeders_memory(tmp_path):
     levels, size = Levels(tmp_path), 64 << 20
 
     def memory_mib():
@@ -108,7 +110,14 @@ def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_
             # New pages: after other tests, malloc may have as much that is free and resident.
             with mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
                 leaked = memory_mib()
-    assert [reserved - before, read - reserved, leaked - read] == pytest.approx([64, 0, 64], abs=4)
+    return [reserved - before, read - reserved, leaked - read]
+
+
+def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_is_read(tmp_path):
+    """In a new process, since this one may still map shared memory from other tests."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        rises = pool.submit(rises_of_a_feeders_memory, tmp_path).result()
+    assert rises == pytest.approx([64, 0, 64], abs=4)
 
 
 @pytest.mark.parametrize("producer", ["as it is", "leaks", "leaves its temporary copies to malloc"])
