@@ -15,6 +15,10 @@ RETRAIN_INVARIANTS = (
     "C6_GoesWhereAsked C6_AbandonedIsKept C6_OnlyTheNewScript "
     "I13_FreshOnceInAHistory I13_ReplaysOnlyWhatIsUsed"
 )
+OFFER_INVARIANTS = (
+    "I3_ARosterHasOneState I4_ARosterHasNoDead I5_OrphansAreToldTheTruth I7_AllOfAMeanIsSealed "
+    "I8_ARosterIsWhatWasSummed"
+)
 STRIKE_INVARIANTS = "I9_OneCopyOnlyIfAlone I11_NotStruckTwice I18_NoRoundWaitsForThePaused"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover twice"
@@ -85,6 +89,12 @@ def some_receipts() -> Case:
     return Case("Receipts", constants, ["I15_TheLedgerReadsTheSealedReceipt"])
 
 
+def some_offers() -> Case:
+    return Case(
+        "Offers", {"Members": frozenset({1, 2}), "MaxTerm": 2, "Bug": "none"}, OFFER_INVARIANTS.split()
+    )
+
+
 def a_telling() -> Case:
     return Case("Telling", {"MaxVersion": 2, "MaxAttempt": 3, "Bug": "none"}, ["I5_ToldFirstIsTrue"])
 
@@ -110,6 +120,7 @@ SMALL = {
     "silence": a_silence(),
     "receipts": some_receipts(),
     "telling": a_telling(),
+    "offers": some_offers(),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -215,6 +226,12 @@ BUGS = {
     "goes_by_the_id": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
     "files_over_a_proposal": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
     "decides_before_the_segment": (some_receipts(), "I15_TheLedgerReadsTheSealedReceipt"),
+    "takes_a_mixed_offer_whole": (some_offers(), "I3_ARosterHasOneState"),
+    "takes_an_offer_with_the_dead": (some_offers(), "I4_ARosterHasNoDead"),
+    "takes_an_offer_with_a_void_gradient": (some_offers(), "I5_OrphansAreToldTheTruth"),
+    "leaves_the_rosters_shut": (some_offers(), "I5_OrphansAreToldTheTruth"),
+    "decides_an_open_offer": (some_offers(), "I7_AllOfAMeanIsSealed"),
+    "names_more_than_the_plan": (some_offers(), "I8_ARosterIsWhatWasSummed"),
     "copies_another_plan": (a_telling(), "I5_ToldFirstIsTrue"),
     "drops_earlier_verdicts": (a_telling(), "I5_ToldFirstIsTrue"),
     "broadcasts_before_the_books": (a_telling(), "I5_ToldFirstIsTrue"),
