@@ -54,6 +54,7 @@ from benchmarks.topology.roles import die_with_parent
 from benchmarks.topology.site import cpu_s, live_status
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import EventBatches, Message
+from headrace.core.messages.rosters import Roster
 from headrace.core.settings.config import LedgerSettings
 from headrace.core.settings.run import Run
 from headrace.core.stored import records
@@ -116,9 +117,7 @@ class Clerk(Receiver):
         partials, began = self._rounds.pop(self._next), self._host.now()
         self._next, self._deciding = self._next + 1, True
         decision = records.Decision(self._next, 1 << 60, self._next, 1 << 61, 1, 0.5)
-        self._keeper.leader.writer.submit(
-            Decide(records.Version(decision, partials, self._host.wall()), 0), decided
-        )
+        self._keeper.leader.writer.submit(Decide(decision, [Roster.of(partials)], 0), decided)
 
     def _confirm(self) -> None:
         self._host.after(0.25, self._confirm)

@@ -4,7 +4,7 @@ from itertools import count
 
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import BatchRef, Load, Message, Part, Slot, Status, Update
-from headrace.core.messages.rows import RowSummary
+from headrace.core.messages.rows import RowOffer
 from headrace.core.samples import PutId, Span
 from headrace.core.stored.records import Decision
 from headrace.protocol.effects import Propose
@@ -38,7 +38,7 @@ class OneRound:
         self._statuses |= {status.stager: status for status in statuses}
         self.machine.step(Reported(list(statuses)), now)
         survey = Surveyed(
-            [RowSummary.of(list(self._statuses.values()))],
+            [RowOffer.of(list(self._statuses.values()))],
             self._routes,
             self.members,
             STATE,
@@ -46,7 +46,7 @@ class OneRound:
             0.001,
             False,
             self.rows_are_whole,
-            RowSummary.of([]),
+            RowOffer.of([]),
         )
         self.proposed += [effect for effect in self.machine.step(survey, now) if isinstance(effect, Propose)]
         return self.machine.phase.name, sorted(self.machine.planned.partials) if self.machine.planned else []

@@ -79,7 +79,6 @@ class Leader:
             are_gone=lambda *_: True,
             answering=lambda now: self.rounds.statuses(),
             staffed_nodes=lambda: {member.node for member in members},
-            is_large=False,
             reading_gap_s=0.0,
             patience_s=0.08,
             answer_s=0.001,

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from headrace.core.layout import ModelSpec
+from headrace.core.messages.rosters import Roster
 from headrace.core.monitoring.measures import (
     LARGEST_METRIC,
     MOST_METRICS,
@@ -12,7 +13,7 @@ from headrace.core.monitoring.measures import (
     keep_latest,
     pool,
 )
-from headrace.core.stored.records import Contribution, Decision, EventBatch, Joined, PartialSum
+from headrace.core.stored.records import Contribution, Decision, EventBatch, Joined, PartialSum, unpack_roster
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.annotation import annotate
 from tests.protocol.rig import status
@@ -29,11 +30,16 @@ def test_a_metric_is_the_mean_over_those_who_gave_it_and_is_recorded_once():
     second = Measures((("error", 5.0, 3),), ((0, -1.0),))
     partials = [partial(1, first), partial(2, second), partial(3)]
     log_state = LogState(furthest_step=40, counts={"offered": 900})
-    decision, recorded = annotate(Decision(5), partials, Decision(4), MODEL, log_state, [])
+    rosters = [Roster.of(partials[:1]), Roster.of(partials[1:])]
+    decision = annotate(Decision(5), rosters, Decision(4), MODEL, log_state, [])
     assert decision.metrics == (("error", 4.0), ("rare", 7.0))
     assert decision.maxima == ((0, -1.0), (3, 5.0))
     assert (decision.step, decision.offered) == (40, 900)
-    assert recorded == [partial(1), partial(2), partial(3)]
+    assert [each for roster in rosters for each in unpack_roster(roster.packed)] == [
+        partial(1),
+        partial(2),
+        partial(3),
+    ]
 
 
 @pytest.mark.parametrize("trainers", [2, 17, 100])
@@ -73,8 +79,13 @@ def test_pooled_measures_stay_within_the_bounds_of_a_message():
 )
 def test_the_main_trainer_stays_for_as_long_as_it_is_there(was, attached, main):
     statuses = [status(1), status(2, main=attached)]
-    decision, _ = annotate(
-        Decision(5), [partial(3), partial(2)], Decision(4, main=was), MODEL, LogState(), statuses
+    decision = annotate(
+        Decision(5),
+        [Roster.of([partial(3)]), Roster.of([partial(2)])],
+        Decision(4, main=was),
+        MODEL,
+        LogState(),
+        statuses,
     )
     assert decision.main == main
 
@@ -86,7 +97,9 @@ def test_an_ensembles_step_is_the_mean_of_all_its_members():
         puts = tuple((rank, step, 1, 1, 0.0) for rank, step in enumerate((100, 100, 40)))
         log_state.enter(EventBatch(1, 1, b"", {}, [2], [0, 1], False, puts=puts, ensemble=(1, launched)))
         log_state.enter(EventBatch(1, 2, b"", {}, [], [], False, failed_ranks=failed))
-        return annotate(Decision(5), [partial(3)], Decision(4), MODEL, log_state, [], in_settings)[0].step
+        return annotate(
+            Decision(5), [Roster.of([partial(3)])], Decision(4), MODEL, log_state, [], in_settings
+        ).step
 
     assert [step(0, 0), step(12, 0), step(0, 12), step(3, 0)] == [100, 20, 20, 80]
     assert step(12, 0, failed=(3, 4, 5)) == 20

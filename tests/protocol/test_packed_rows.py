@@ -9,7 +9,7 @@ from msgspec import msgpack
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import GroupReport
 from headrace.core.messages.assignment import RoundOrders
-from headrace.core.messages.rows import PackedRow, ResultHeld, RowSummary
+from headrace.core.messages.rows import PackedRow, ResultHeld, RowOffer
 from headrace.protocol.round.rows import Rows
 from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
 from tests.protocol.rig import Leader, computing, sealed, status
@@ -17,7 +17,7 @@ from tests.protocol.rig import Leader, computing, sealed, status
 
 class Relay:
     def __init__(self) -> None:
-        self._packer, self._latest, self._summary = RowPacker(), {}, None
+        self._packer, self._latest, self._offer = RowPacker(), {}, None
 
     def report(self, news, suspected=()) -> GroupReport:
         """As the leader has it."""
@@ -25,12 +25,12 @@ class Relay:
         assignment = SimpleNamespace(round=RoundOrders(list(suspected)))
         sent = self._packer.pack(news, [self._latest[n] for n in sorted(self._latest)], assignment)
         report = msgpack.decode(msgpack.encode(sent), type=GroupReport)
-        self._summary = report.row.summary = report.row.summary or self._summary
+        self._offer = report.row.offer = report.row.offer or self._offer
         return report
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_the_summary_that_counts_is_always_of_the_latest_statuses_that_came_by_any_way(seed):
+def test_the_offer_that_counts_is_always_of_the_latest_statuses_that_came_by_any_way(seed):
     random, members = Random(seed), [1, 2, 3]
     heard, come, left_out = {}, {}, set()
     rows = Rows(Layout(1, (tuple(Member(n, f"node-{n}", "", "") for n in members),)), heard.get)
@@ -57,7 +57,7 @@ def test_the_summary_that_counts_is_always_of_the_latest_statuses_that_came_by_a
         rows.hear(news)
         if random.random() < 0.05:
             left_out = set(random.sample(members, random.randrange(2)))
-        truth = RowSummary.of([come[n] for n in members if n in come and n not in left_out])
+        truth = RowOffer.of([come[n] for n in members if n in come and n not in left_out])
         assert msgpack.encode(rows.without(left_out)) == msgpack.encode([truth])
     keep_latest(heard, rows.take_packed())
     assert heard == come

@@ -7,9 +7,10 @@ import pytest
 from msgspec import msgpack
 
 from headrace.core.messages import FileChunk, Gradient
+from headrace.core.messages.rosters import Roster
 from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import TrainingSettings
-from headrace.core.stored.records import CommitPointer, Decision, PartialSum, Receipts, Version, pack_spans
+from headrace.core.stored.records import CommitPointer, Decision, PartialSum, Receipts, pack_spans
 from headrace.protocol.effects import FileReceipts
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Decide
@@ -49,8 +50,8 @@ def test_a_wrong_forecast_counts_for_nothing(monkeypatch, sizes):
 def test_nothing_is_filed_over_the_receipts_of_a_version_that_is_proposed():
     log = CommitLog((1, {POINTER_KEY: msgpack.encode(CommitPointer())}), TrainingSettings(), 0.0)
     true, wrong = (letter * (MAX_INLINE_RECEIPT_BYTES + 1) for letter in (b"t", b"w"))
-    version = Version(Decision(1), [PartialSum(7, 1, 1, [], 0, 0, true)], 0.0)
-    for event in FileReceipts({7: wrong}), Decide(version, 0), FileReceipts({7: wrong}):
+    decide = Decide(Decision(1), [Roster.of([PartialSum(7, 1, 1, [], 0, 0, true)])], 0)
+    for event in FileReceipts({7: wrong}), decide, FileReceipts({7: wrong}):
         log.step(event, 0.0, 0.0)
     assert log.take_news() == [Receipts({7: wrong}), Receipts({7: true})]
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from headrace.core.settings.config import TrainingSettings
-from headrace.core.stored.records import CommitPointer, Decision, Version
+from headrace.core.stored.records import CommitPointer, Decision
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.commit_log_events import Confirm, Decide, RecordDigest
@@ -35,6 +35,6 @@ def test_whoever_shares_a_swap_with_a_version_finds_it_in_the_log_state():
         RecordDigest(0, 7),
         lambda: seen.append((commit_log.pointer.decision.version, commit_log.log_state.uncommitted[:])),
     )
-    writer.submit(Decide(Version(Decision(1, base_state=7), [], 0.0), 0), nothing)
+    writer.submit(Decide(Decision(1, base_state=7), [], 0), nothing)
     world.run(1.0)
     assert seen == [(1, [(1, 0)])]

@@ -178,7 +178,7 @@ class Truth:
         pointer = msgspec.msgpack.decode(puts[POINTER_KEY], type=CommitPointer)
         for key, value in puts.items():
             if key.startswith(VERSION_PREFIX):
-                version = msgspec.msgpack.decode(value, type=DecidedVersion).version
+                version = msgspec.msgpack.decode(value, type=DecidedVersion).opened()
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
         if _summary(pointer) != _summary(self.pointer):

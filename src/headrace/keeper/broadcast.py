@@ -33,7 +33,7 @@ from headrace.core.messages.assignment import (
     SampleOrders,
     VoteTerms,
 )
-from headrace.core.messages.rows import RowSummary
+from headrace.core.messages.rows import RowOffer
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.core.stored.records import Phase
 from headrace.keeper.flow.admission import Admission
@@ -51,7 +51,7 @@ MAX_BACKLOG_BYTES = 1 << 20
 
 
 class Apportioning:
-    """How samples are to be shared out. In a large grid that stands for several assignments."""
+    """How samples are to be shared out. With many stagers, that stands for several assignments."""
 
     def __init__(self, membership: Membership, rounds: Coordinator) -> None:
         self._membership, self._rounds, self._pairing = membership, rounds, Handovers()
@@ -110,9 +110,9 @@ class Broadcaster(Receiver):
         self._relay_on: dict[Link, int] = {}
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the heartbeat of the last assignment that each was sent
-        self._summaries: dict[Link, RowSummary | None] = {}  # the last that came on each
+        self._offers: dict[Link, RowOffer | None] = {}  # the last that came on each
         self._sharing = Apportioning(membership, rounds)
-        self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in a large grid's calm stand
+        self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in calm stand
         self._chosen_in = (0, 0)  # for this epoch and heartbeat
         self._layout = -1, Raw()
         self._serial = 0
@@ -127,7 +127,7 @@ class Broadcaster(Receiver):
                 for status in message.statuses:
                     self._tracer.recorder.note_status(status.stager, status.number)
             if row := message.row:
-                row.summary = self._summaries[link] = row.summary or self._summaries.get(link)
+                row.offer = self._offers[link] = row.offer or self._offers.get(link)
             self._on_statuses(message)
             for each in message.event_batches:
                 self._take_batches(each)
@@ -156,7 +156,7 @@ class Broadcaster(Receiver):
         if relay := self._relay_on.pop(link, None):
             del self.links[relay]
             self.relays.forget(relay)
-        for table in (self._epochs, self._told, self._summaries):
+        for table in (self._epochs, self._told, self._offers):
             table.pop(link, None)
 
     def close(self) -> None:
@@ -205,7 +205,7 @@ class Broadcaster(Receiver):
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s)
-        packs_rows = membership.is_large and commit_log.log_state.phase is Phase.RUNNING
+        packs_rows = commit_log.log_state.phase is Phase.RUNNING
         has_replica = not rounds.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
@@ -218,7 +218,7 @@ class Broadcaster(Receiver):
             carry_over_s if undo_at is None else undo_at - self._host.wall(),
         )
         self._dismiss(self.links.keys() - membership.seen.keys())
-        if self._chosen_in != (rounds.layout.epoch, membership.heartbeat) or not membership.is_large:
+        if self._chosen_in != (rounds.layout.epoch, membership.heartbeat):
             self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
         told, self._told_first, self._last = self._told_first, {}, []
         for g, group in enumerate(rounds.layout.groups):

@@ -31,7 +31,7 @@ from headrace.core.settings.config import Config
 from headrace.core.settings.ensemble import members_in_answer
 from headrace.core.settings.retraining import awaits_retrain
 from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
-from headrace.core.stored.records import Commit, Phase, Version
+from headrace.core.stored.records import Commit, Phase
 from headrace.core.stored.redundancy import count_copies
 from headrace.core.transfer.files import transfer_time_s
 from headrace.keeper.archiver import Archiver
@@ -343,7 +343,7 @@ class Leader:
     def _on_statuses(self, report: GroupReport) -> None:
         if report.holding:
             self._step_rounds(report.holding)
-        if report.row:  # first, so that statuses which it has too do not outdate its summary
+        if report.row:  # first, so that statuses which it has too do not outdate its offer
             self._step_rounds(report.row)
         if report.accused:  # or what they said before they fell silent would later be taken for an answer
             self._step_rounds(Unpack(report.accused))
@@ -382,10 +382,10 @@ class Leader:
         self._phase = phase
 
     def _review_published(self) -> bool:
-        """A large grid has a segment for each version's receipts, and its reviews can wait for their turn."""
+        """Each version's receipts may have a segment, so only a new layout is worth a review out of turn."""
         published, rounds = self.commit_log.published, self._rounds
         is_news = published is not None and published.layout.epoch != rounds.layout.epoch
-        return (is_news or not self._membership.is_large) and self._step_rounds(Review(self._is_frozen))
+        return is_news and self._step_rounds(Review(self._is_frozen))
 
     def _on_landed(self) -> None:
         self._step_rounds(VersionLanded())
@@ -399,7 +399,7 @@ class Leader:
         self._step_rounds_and_announce(VersionDecided())
 
     def _on_woken(self, at: float) -> None:
-        if self._rounds.awaits_wake(at) or not self._membership.is_large:
+        if self._rounds.awaits_wake(at):
             self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
@@ -534,9 +534,8 @@ class Leader:
                 case HeartbeatBegan():
                     self._on_heartbeat()
                     announce = True
-                case Propose(decision, partials, state):
-                    version = Version(decision, partials, self._host.wall())
-                    self.writer.submit(Decide(version, state), self._on_decided)
+                case Propose(decision, rosters, state):
+                    self.writer.submit(Decide(decision, rosters, state), self._on_decided)
                 case RecordDigest():
                     self.writer.submit(effect, self._announce)
                 # Timers.

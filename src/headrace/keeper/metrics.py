@@ -121,16 +121,17 @@ class MetricsCollector:
             return
         for entry in commit_log.take_news():
             history.enter(entry)
-            if isinstance(entry, Lost):
+            if isinstance(entry, EventBatch):
+                if entry.puts:
+                    self._blocked = max(self._blocked, entry.longest_unexcused)
+                    self._raw_block_ms = max(self._raw_block_ms, *[put[-1] for put in entry.puts])
+            elif isinstance(entry, Lost):
                 self._note_loss(history.current, entry.process)
             elif isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
                 # Resumed, with trainers of its own.
                 history.current.nodes, history.current.gone = {}, {}
             elif isinstance(entry, Version) and entry.decision.restores is None:
                 self._losses.append(entry.decision.loss)
-            elif isinstance(entry, EventBatch) and entry.puts:
-                self._blocked = max(self._blocked, entry.longest_unexcused)
-                self._raw_block_ms = max(self._raw_block_ms, *(ms for *_, ms in entry.puts))
         last = self._recent.last
         if last is None or now >= last.at + max(MEASURE_EVERY_S, self._admission.every_s):
             self._measure(history, now)

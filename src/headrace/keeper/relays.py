@@ -93,7 +93,7 @@ class Relays:
         # A new leader calls all rows at once, so each call waits for the handshakes of the others.
         calling_s = min(TRIAL_S_A_STAGER * len(self._membership.seen), LONGEST_TRIAL_S)
         is_calling = len(awaited) == RELAYS and now - self._last_called(awaited[0]) < calling_s
-        chosen = answering + awaited + ([] if is_calling and self._membership.is_large else on_trial)
+        chosen = answering + awaited + ([] if is_calling else on_trial)
         for relay in chosen:
             if relay not in self._linked:
                 self._linked[relay], self._called_at[relay] = _Relay(), now

@@ -4,7 +4,8 @@ from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from headrace.core.messages import Message
-from headrace.core.stored.records import Decision, PartialSum
+from headrace.core.messages.rosters import Roster
+from headrace.core.stored.records import Decision
 from headrace.core.stretches import Stretches
 
 Buffer = Any
@@ -73,7 +74,7 @@ class Propose:
     """Make this the next version, by one compare-and-swap."""
 
     decision: Decision
-    partials: list[PartialSum]
+    rosters: list[Roster]
     state: int = 0  # the version's digest, which is known beforehand only for a restore
 
 

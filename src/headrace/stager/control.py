@@ -138,7 +138,7 @@ class GroupRelay(Receiver):
 
     def _flush_within(self, delay_s: float) -> None:
         def flush() -> None:
-            if self._flush_at == due or not self._packs:  # a large grid has no report that is not yet due
+            if self._flush_at == due:
                 self._flush()
 
         if (due := self._view.host.now() + delay_s) < self._flush_at:
@@ -173,12 +173,17 @@ class GroupRelay(Receiver):
         finished = len(status.gradients.partials) > len(before.gradients.partials) or (
             status.gradients.partials and status.version > before.version
         )
+        if not finished:
+            return False
+        if (plan := assignment.round.plan) and any(each == status.stager for each, _ in plan.partials):
+            planned = [self._latest.get(stager) for stager, _ in plan.partials]
+            if all(each and each.gradients.partials and each.version == status.version for each in planned):
+                return True
         # Those who were in the last round say nothing until they begin on this one.
-        awaited = (
+        return not any(
             other.gradients.working or (other.gradients.partials and other.version < status.version)
             for other in statuses
         )
-        return bool(finished) and not any(awaited)
 
     def _flush(self, accused: tuple[int, ...] = ()) -> None:
         event_batches, self._event_batches = self._event_batches, []

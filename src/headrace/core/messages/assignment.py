@@ -140,4 +140,4 @@ class Assignment(Message):
     samples: SampleOrders
     trace: int = 0  # while it is not 0, record a timeline under this name
     pulse_s: Seconds = 0.0  # how often to send a StagerPulse, or 0 for never
-    packs_rows: bool = False  # relays do: see stager/row_reports.py
+    packs_rows: bool = False  # relays do while the run is running: see stager/row_reports.py

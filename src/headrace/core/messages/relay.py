@@ -51,7 +51,7 @@ class FeederAssignment(Message):
     marks: tuple[LendingMark, ...] = ()
 
 
-class FeederReport(Struct, array_like=True):
+class FeederReport(Struct, array_like=True, gc=False):
     feeder: Process
     name: Name
     durable: Natural  # its last event batch known to be durable

@@ -168,7 +168,8 @@ class Coverage(Struct, array_like=True):
     columns: dict[int, dict[int, tuple[float, float]]] = field(default_factory=dict)
 
     def add(self, step: int, rank: int, offered: float, kept: float) -> None:
-        self.last_rank = max(self.last_rank, rank)
+        if rank > self.last_rank:
+            self.last_rank = rank
         while rank // self.ranks >= MAP_ROWS:
             self._coarsen(1, 2)
         self._pool(step // self.steps, rank // self.ranks, offered, kept)
@@ -374,6 +375,10 @@ class MetricsHistory(Struct):
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
+        if isinstance(entry, EventBatch) and not entry.scores:  # nearly all entries: thousands a second
+            self.since_opened.enter(entry)
+            self.overflows.enter(entry)
+            return self._enter_puts(entry)
         for name, named in scores_in(entry):
             curve = self.scores.get(name) or Curve()
             curve.add(named.version, named.value, named.weight, USER_CURVE_BINS)
@@ -385,11 +390,7 @@ class MetricsHistory(Struct):
         if isinstance(entry, Version):
             self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):
-            self.blocks.note_unexcused(entry.longest_unexcused)
-            self.blocks.note_latest([(ms, step, rank) for rank, step, *_, ms in entry.puts])
-            for rank, step, offered, kept, blocked_ms in entry.puts:
-                self.blocks.add(blocked_ms, step, rank)
-                self.coverage.add(step, rank, offered, kept)
+            self._enter_puts(entry)
             for score in entry.scores:
                 self.held_out.add(score.version, score.loss, score.weight)
         elif isinstance(entry, Version) and entry.decision.restores is None:
@@ -405,6 +406,16 @@ class MetricsHistory(Struct):
             self.held_out.forget(entry.file.number)
         elif isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED:
             self.pace.last_time = None
+
+    def _enter_puts(self, batch: EventBatch) -> None:
+        if batch.puts or batch.unexcused or self.blocks.unexcused is None:
+            blocks = [(ms, step, rank) for rank, step, _, _, ms in batch.puts]
+            self.blocks.note_unexcused(batch.unexcused or max(blocks, default=NOT_BLOCKED))
+            self.blocks.note_latest(blocks)
+            for block in {block[1]: block for block in sorted(blocks)}.values():  # each step's worst
+                self.blocks.add(*block)
+            for rank, step, offered, kept, _ in batch.puts:
+                self.coverage.add(step, rank, offered, kept)
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)

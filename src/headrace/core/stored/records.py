@@ -8,13 +8,14 @@ files, each naming the one before. The *commit pointer*, one key in etcd, names 
 import json
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from functools import reduce
 from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally, Weight
 from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
@@ -324,7 +325,7 @@ class Sighting(Struct, array_like=True, gc=False):
     continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
 
 
-class EventBatch(Record):
+class EventBatch(Record, gc=False):
     writer: int
     number: int  # from 1
     rows: bytes  # see pack_rows
@@ -359,13 +360,13 @@ class EventBatch(Record):
     @property
     def memory_bytes(self) -> int:
         """Roughly what it takes as objects. Its figures may take far more than its packed rows."""
-        figures = self.puts, self.sightings, self.relayed
-        return len(self.rows) + 1024 + 200 * sum(map(len, figures))
+        return len(self.rows) + 1024 + 200 * (len(self.puts) + len(self.sightings) + len(self.relayed))
 
     @property
     def longest_unexcused(self) -> Blocked:
-        raw = ((blocked_ms, step, rank) for rank, step, _, _, blocked_ms in self.puts)
-        return self.unexcused or max(raw, default=NOT_BLOCKED)
+        return self.unexcused or max(
+            [(ms, step, rank) for rank, step, _, _, ms in self.puts] or [NOT_BLOCKED]
+        )
 
 
 # Entries, written by the leader.
@@ -383,7 +384,7 @@ class Lost(Record):
     process: int
 
 
-class Contribution(Struct, array_like=True):
+class Contribution(Struct, array_like=True, gc=False):
     trainer: int
     number: int  # counts that trainer's gradients, from 1
     samples: int  # its weight: fresh and replayed
@@ -393,7 +394,7 @@ class Contribution(Struct, array_like=True):
     loads: tuple[TrainerEvent, ...] = ()
 
 
-class PartialSum(Struct, array_like=True):
+class PartialSum(Struct, array_like=True, gc=False):
     """Gradients of one node's trainers, summed there, with the receipt for the samples that were unused."""
 
     id: int
@@ -485,10 +486,21 @@ class Version(Record):
 
 
 class DecidedVersion(Struct):
-    """A version as etcd holds it, until a segment does."""
+    """A version as etcd holds it, until a segment does. Up to format 7 it had its partial sums itself."""
 
     version: Version
     format: int = FORMAT
+    rosters: list[bytes] = []  # its partial sums, row by row: see pack_roster
+    receipts: dict[int, bytes] = {}  # of those, the ones that have not gone ahead in a segment
+
+    def opened(self, rosters: Iterable[list[PartialSum]] | None = None) -> Version:
+        """As the ledger has it. Give the `rosters` if they are unpacked already."""
+        partials = list(self.version.partials)
+        for roster in map(unpack_roster, self.rosters) if rosters is None else rosters:
+            partials += roster
+        if receipts := self.receipts:
+            partials = [replace(p, receipt=receipts[p.id]) if p.id in receipts else p for p in partials]
+        return replace(self.version, partials=partials)
 
 
 class FileRef(Struct, frozen=True, array_like=True):
@@ -765,6 +777,7 @@ T = TypeVar("T")
 _encode = msgspec.msgpack.Encoder().encode
 _rows: msgspec.msgpack.Decoder[list[Any]] = msgspec.msgpack.Decoder(list[Row | migrations.Outlived])
 _spans = msgspec.msgpack.Decoder(list[Span])
+_partials = msgspec.msgpack.Decoder(list[PartialSum])
 
 
 def pack_rows(rows: list[Row]) -> bytes:
@@ -789,6 +802,18 @@ def unpack_spans(packed: bytes) -> list[Span]:
 
 def decode_spans(encoded: bytes) -> list[Span]:
     return _decode(encoded, _spans)
+
+
+def pack_roster(partials: list[PartialSum]) -> bytes:
+    """zlib's usual tables would take longer to set up than a row takes to pack."""
+    if not partials:
+        return b""
+    packer = zlib.compressobj(1, wbits=11, memLevel=4)
+    return packer.compress(_encode(partials)) + packer.flush()
+
+
+def unpack_roster(packed: bytes) -> list[PartialSum]:
+    return _decode(inflate(packed), _partials) if packed else []
 
 
 def inflate(packed: bytes) -> bytes:

@@ -10,6 +10,7 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Callable
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -119,7 +120,7 @@ class Admission:
 
     @property
     def open_ranks(self) -> int:
-        return sum(report.open_ranks for report in self.reports.values())
+        return sum(map(attrgetter("open_ranks"), self.reports.values()))
 
     def demand_weights(self, statuses: dict[int, Status]) -> dict[int, float]:
         # A stock cannot be corrected faster than steps arrive.
@@ -238,12 +239,16 @@ class Admission:
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now
-            self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
+            if report.blocked_ms > self.blocked_ms:
+                self.blocked_ms = report.blocked_ms
             if report.lendings:
                 self._has_lenders = True
 
     def _current_reports(self) -> list[FeederReport]:
         """A feeder that died is not yet lost when its successor reports the same ranks' demand."""
+        reports = list(self.reports.values())
+        if len(set(map(attrgetter("name"), reports))) == len(reports):
+            return reports
         newest = {self.reports[feeder].name: at for feeder, at in self._first_heard_at.items()}
         return [r for feeder, r in self.reports.items() if self._heard_at[feeder] >= newest[r.name]]
 
@@ -252,12 +257,13 @@ class Admission:
         demand = sum(report.demand for report in reports)
         if not demand or capacity <= 0:
             return 0.0
-        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports)
+        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports if r.overdue_bytes)
 
     def _knows_the_demand(self, reports: list[FeederReport]) -> bool:
         """A new leader steers once it has heard every feeder, or of every rank: the rest are then dead."""
-        open_ranks = sum(report.open_ranks for report in reports)
-        return len(self.reports) == len(self._heard_at) or 0 < self._config.simulation.ranks <= open_ranks
+        if len(self.reports) == len(self._heard_at):
+            return True
+        return 0 < self._config.simulation.ranks <= sum(report.open_ranks for report in reports)
 
     def _steer(self) -> None:
         statuses, log_state = self._rounds.takers(), self._commit_log.log_state

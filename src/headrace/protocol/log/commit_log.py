@@ -1,10 +1,12 @@
 """The commit log: the leader's only way to make anything durable, by one swap of the commit pointer at a
 time.
 
-A version goes into etcd in the swap that decides it. Every other entry waits for the next segment, which is
-synced on two keepers and then named in a swap. That swap also deletes from etcd the versions that the segment
-holds. A segment is *published* once two keepers have written the new commit pointer on their own disks, so
-that it can be found even when etcd is down.
+A version goes into etcd in the swap that decides it, with its rows' rosters as their relays packed them. They
+are folded into the log state once the rows have been told.
+
+Every other entry waits for the next segment, which is synced on two keepers and then named in a swap. That
+swap also deletes from etcd the versions that the segment holds. A segment is *published* once two keepers
+have written the new commit pointer on their own disks, so that it can be found even when etcd is down.
 
 A version must never exist without its receipts (I15). Small ones go with it. Large ones go ahead in a
 segment (receipts.py), and the version waits for that segment to be named.
@@ -23,6 +25,7 @@ from msgspec.structs import replace
 
 from headrace.core.columns import checksum
 from headrace.core.layout import Layout
+from headrace.core.messages.rosters import receipts_in
 from headrace.core.settings.config import TrainingSettings
 from headrace.core.stored import migrations
 from headrace.core.stored.records import (
@@ -31,6 +34,7 @@ from headrace.core.stored.records import (
     Commit,
     CommitPointer,
     DecidedVersion,
+    Decision,
     EarlierRun,
     Entry,
     Evaluated,
@@ -174,7 +178,7 @@ class CommitLog:
         # The next version.
         self._receipts = FiledReceipts()
         self._held_back: Decide | None = None  # until their segment is stored
-        self._proposed: Version | None = None  # as it is stored, without any receipts that went ahead
+        self._proposed: DecidedVersion | None = None
         # Swaps.
         self._queued: list[Change | _Filing] = []
         self._in_swap: list[Change | _Filing] = []
@@ -183,7 +187,8 @@ class CommitLog:
         self._timer_is_set = False
         versions = sorted(key for key in keys if key.startswith(VERSION_PREFIX))
         for key in versions:
-            self._append(migrations.decode(keys[key], DecidedVersion).version)
+            decided = migrations.decode(keys[key], DecidedVersion)
+            self._append(decided.opened())
         self._unarchived = len(versions)  # in etcd, and in no segment that is named
         self._asked_to_file = self._unarchived >= MAX_UNARCHIVED_VERSIONS // 4
 
@@ -319,10 +324,10 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
-        if isinstance(entry, Commit):
-            self.history.add(entry, self.log_state.used_by_commit)
         if isinstance(entry, EventBatch) and not entry.scores:  # nearly all entries: thousands a second
             return
+        if isinstance(entry, Commit):
+            self.history.add(entry, self.log_state.used_by_commit)
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
             if score.comparison:
@@ -375,8 +380,8 @@ class CommitLog:
         data = msgpack.encode(Segment(log_state.segments, self.pointer.segment, wall, entries))
         file = FileRef("segment", log_state.segments, checksum(data), len(data))
         # First weights are made a version by their commit, and never have a key.
-        versions = (entry for entry in entries if isinstance(entry, Version))
-        archived = [_version_key(version) for version in versions if not version.decision.is_first_weights]
+        decisions = (entry.decision for entry in entries if isinstance(entry, Version))
+        archived = [_version_key(decision) for decision in decisions if not decision.is_first_weights]
         in_vain = log_state.is_resumed_in_vain(self.pointer.commit.file.number if self.pointer.commit else -1)
         ending = log_state.applied_at, in_vain, log_state.is_training_on_cut
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
@@ -409,17 +414,23 @@ class CommitLog:
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
-        version = change.version
-        effects = self._file_receipts({each.id: each.receipt for each in version.partials}, wall)
-        version = replace(version, partials=self._receipts.left_out_of(version.partials))
+        receipts = receipts_in(change.rosters)
+        effects = self._file_receipts(receipts, wall)
+        self._held_back, self._proposed = (
+            change,
+            DecidedVersion(
+                Version(change.decision, [], wall),
+                rosters=[roster.packed for roster in change.rosters],
+                receipts=self._receipts.unfiled(receipts),
+            ),
+        )
         self.timing.note_proposal(now)
-        self._held_back, self._proposed = change, version
         return effects + self._swap(now)
 
-    def _on_decided(self, now: float, wall: float) -> list[LogEffect]:
+    def _on_decided(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
         assert self._proposed is not None
         self.timing.note_decision(now)
-        self._append(self._proposed)
+        self._append(self._proposed.opened(roster.partials for roster in change.rosters))
         self._proposed = None
         self._unarchived += 1
         return self._file_segment(wall) if self._unarchived == MAX_UNARCHIVED_VERSIONS // 4 else []
@@ -447,10 +458,9 @@ class CommitLog:
         puts, deletes = dict[str, bytes](), list[str]()
         for change in self._in_swap:
             match change:
-                case Decide(version, state):
-                    pointer = replace(pointer, decision=version.decision, state=state)
-                    assert self._proposed is not None
-                    puts[_version_key(version)] = msgpack.encode(DecidedVersion(self._proposed))
+                case Decide(decision, _, state):
+                    pointer = replace(pointer, decision=decision, state=state)
+                    puts[_version_key(decision)] = msgpack.encode(self._proposed)
                 case RecordDigest(version, state):
                     pointer = _with_state(pointer, version, state)
                 case NameArchive(archive):
@@ -493,7 +503,7 @@ class CommitLog:
             self._filing, self._unpublished = None, _with_pointer(self._unpublished, self.pointer)
             return [AwaitCopies(self.pointer), Then(CompleteChange())]
         if isinstance(change, Decide):
-            effects = self._on_decided(now, wall)
+            effects = self._on_decided(change, now, wall)
         elif isinstance(change, NameArchive):
             assert self.published is not None
             pointer = replace(self.published.pointer, archive=change.archive)
@@ -501,8 +511,8 @@ class CommitLog:
         return [*effects, ChangeDone(change), Then(CompleteChange())]
 
 
-def _version_key(version: Version) -> str:
-    return f"{VERSION_PREFIX}{version.decision.version:012d}"
+def _version_key(decision: Decision) -> str:
+    return f"{VERSION_PREFIX}{decision.version:012d}"
 
 
 def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedState:

@@ -4,14 +4,15 @@ from dataclasses import dataclass
 
 from headrace.core.layout import Layout
 from headrace.core.messages import DiskRoom
+from headrace.core.messages.rosters import Roster
 from headrace.core.stored.records import (
     ArchiveRef,
     CommitPointer,
+    Decision,
     Entry,
     EventBatch,
     FileRef,
     TrainOn,
-    Version,
 )
 from headrace.core.stored.redundancy import CommitCopies
 from headrace.protocol.effects import FileReceipts, Notice, Then
@@ -164,7 +165,8 @@ Write = (
 class Decide:
     """Make this the next version. Only one may be under way."""
 
-    version: Version
+    decision: Decision
+    rosters: list[Roster]
     state: int  # its digest, if that is known already
 
 

@@ -70,7 +70,8 @@ class Attendance(Struct, array_like=True):
             self.ended_ranks = (BitMap.deserialize(self.ended_ranks) - opened | ended).serialize()
             failed = BitMap.deserialize(self.failed_ranks) - opened - ended
             self.failed_ranks = (failed | BitMap(batch.failed_ranks)).serialize()
-        self.names.update(batch.trainers)
+        if batch.trainers:
+            self.names.update(batch.trainers)
 
     def forget_names(self, keep: set[int]) -> None:
         """Drops the oldest beyond the bound, except for those in `keep`."""
@@ -213,6 +214,10 @@ class LogState(Struct):
         return self.phase is Phase.CLOSED
 
     @property
+    def is_training(self) -> bool:
+        return self.phase in (Phase.RUNNING, Phase.DRAINING)
+
+    @property
     def score(self) -> Evaluated | None:
         """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
         last_two = [self.scores[version] for version in sorted(self.scores, reverse=True)[:2]]
@@ -343,23 +348,15 @@ class LogState(Struct):
 
     def review_past(self) -> None:
         """Works out what is forgotten. That takes a pass over all stagers, so not every entry does it."""
-        if not self.past.is_reviewed and self.phase in (Phase.RUNNING, Phase.DRAINING):
+        if not self.past.is_reviewed and self.is_training:
             self.past.review(
                 [each.recollection for each in self.accounts.values() if each.is_stager and each.live]
             )
 
     def _enter_in_past(self, entry: Entry) -> None:
         """Comes before the entry changes anything else."""
-        past, is_training = self.past, self.phase in (Phase.RUNNING, Phase.DRAINING)
-        if not past.eras:
-            past.begin(self.counts.get("used", 0), self.counts.get("held_out", 0), self.furthest_step)
+        past, is_training = self.past, self.is_training
         match entry:
-            case EventBatch():
-                past.enter_batch(entry)
-                account = self.accounts[entry.writer]
-                account.recollection = entry.recollection or account.recollection
-                if entry.trainers and is_training:
-                    past.begin_era(self.term)
             case Joined(stager, "stager", _) if is_training:
                 past.origin = past.origin or stager
                 past.begin_era(self.term)
@@ -384,12 +381,14 @@ class LogState(Struct):
                 past.open_job(self.term)
 
     def enter(self, entry: Entry) -> None:
+        if not self.past.eras:
+            self.past.begin(self.counts.get("used", 0), self.counts.get("held_out", 0), self.furthest_step)
+        if isinstance(entry, EventBatch):  # nearly all entries: thousands a second
+            return self._enter_batch(entry)
         self._enter_in_past(entry)
         for name, score in scores_in(entry):
             self._enter_named_score(name, score)
         match entry:
-            case EventBatch():
-                self._enter_batch(entry)
             case Joined(process, role, _):
                 account = self.accounts.setdefault(process, Account(role == "stager", term=self.term))
                 account.is_stager, account.lost = role == "stager", False
@@ -434,7 +433,12 @@ class LogState(Struct):
 
     def _enter_batch(self, batch: EventBatch) -> None:
         account = self.accounts[batch.writer]
-        account.last_batch = batch.number
+        self.past.enter_batch(batch)
+        account.last_batch, account.recollection = batch.number, batch.recollection or account.recollection
+        if batch.trainers and self.is_training:
+            self.past.begin_era(self.term)
+        for name, named in scores_in(batch) if batch.scores else ():
+            self._enter_named_score(name, named)
         if batch.last:
             account.signed_off, account.ended_at = True, self.segments
         if self.outages:
@@ -448,7 +452,8 @@ class LogState(Struct):
             self.accounts.setdefault(feeder, unheard).has_heir = True
         self.attendance.enter(batch)
         for put in batch.puts:
-            self.furthest_step = max(self.furthest_step, put[1])
+            if put[1] > self.furthest_step:
+                self.furthest_step = put[1]
         if size := batch.ensemble[0]:
             self.ensemble_ranks = batch.ensemble[1] or self.ensemble_ranks
             self.member_steps.update((rank // size, step) for rank, step, *_ in batch.puts)
@@ -461,7 +466,7 @@ class LogState(Struct):
             due = due if known == stream else 0
             self._add({"skipped_steps": max(0, number - due)})
             self.streams[rank] = stream, max(due, number + 1 if is_step else STREAM_ENDED)
-        for rank in (*batch.finished_ranks, *batch.failed_ranks):
+        for rank in (*batch.finished_ranks, *batch.failed_ranks) if self.streams else ():
             if rank in self.streams and self.streams[rank][1] == STREAM_ENDED:
                 self.streams[rank] = self.streams[rank][0], BRIDGE_ENDED
         if batch.opened_ranks or batch.finished_ranks:
@@ -517,23 +522,25 @@ class LogState(Struct):
         self.losses = [*self.losses[1 - MAX_LOSSES :], (number, version.decision.loss)]
         keep_latest(self.metrics, version.decision.metrics)
         self.metrics_at = number if version.decision.metrics else self.metrics_at
-        carried = sum(partial.carried for partial in version.partials)
-        counts = {
-            "used": sum(partial.fresh for partial in version.partials) - carried,
-            "carried": carried,
-            "used_bytes": sum(partial.fresh_bytes for partial in version.partials),
-            f"dropped/{Reason.ROLLED_BACK}": carried - sum(partial.redone for partial in version.partials),
-        }
+        fresh = fresh_bytes = redone = carried = 0
+        accounts, last_applied, applied_at = self.accounts, self.last_applied, self.applied_at
         used: dict[int, list[int]] = {}
         for partial in version.partials:
-            used.setdefault(partial.stager, []).append(partial.id)
-            self.accounts[partial.stager].holding -= partial.fresh - partial.redone
+            fresh, fresh_bytes = fresh + partial.fresh, fresh_bytes + partial.fresh_bytes
+            redone, carried = redone + partial.redone, carried + partial.carried
+            account = accounts[partial.stager]
+            account.holding -= partial.fresh - partial.redone
+            account.used = used.setdefault(partial.stager, [])
+            account.used.append(partial.id)
             for contribution in partial.contributions:
-                self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
-                self.last_applied[contribution.trainer] = contribution.number, number
-                self.applied_at[contribution.trainer] = version.time
-        for stager, partials in used.items():
-            self.accounts[stager].used = partials
+                last_applied.pop(trainer := contribution.trainer, None)  # so that the oldest come first
+                last_applied[trainer], applied_at[trainer] = (contribution.number, number), version.time
+        counts = {
+            "used": fresh - carried,
+            "carried": carried,
+            "used_bytes": fresh_bytes,
+            f"dropped/{Reason.ROLLED_BACK}": carried - redone,
+        }
         while len(self.last_applied) > MAX_TRAINERS_REMEMBERED:
             oldest = next(iter(self.last_applied))
             _, self.forgotten_through = self.last_applied.pop(oldest)

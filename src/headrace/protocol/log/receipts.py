@@ -5,10 +5,6 @@ forecast decides nothing. A version leaves a receipt out only if those very byte
 under its partial sum's id, and the ledger reads no others (I15).
 """
 
-from msgspec.structs import replace
-
-from headrace.core.stored.records import PartialSum
-
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
 
 
@@ -21,21 +17,20 @@ class FiledReceipts:
 
     def take(self, receipts: dict[int, bytes], segment: int) -> dict[int, bytes]:
         """Those that must go in this segment: none, if all that are not filed yet fit in etcd."""
-        filed = self._filed
-        new = {partial: receipt for partial, receipt in receipts.items() if filed.get(partial) != receipt}
+        new = self.unfiled(receipts)
         if sum(map(len, new.values())) <= MAX_INLINE_RECEIPT_BYTES:
             return {}
-        filed |= new
+        self._filed |= new
         self.last_in = segment
         return new
 
-    def left_out_of(self, partials: list[PartialSum]) -> list[PartialSum]:
-        """These, as their version stores them."""
+    def unfiled(self, receipts: dict[int, bytes]) -> dict[int, bytes]:
         filed = self._filed
-        return [
-            replace(each, receipt=b"")
-            if each.id in filed
-            and filed[each.id] == each.receipt  # I15: a forecast that was wrong does not stand for a receipt
-            else each
-            for each in partials
-        ]
+        if receipts.items() <= filed.items():  # as nearly always at a round's end
+            return {}
+        return {
+            partial: receipt
+            for partial, receipt in receipts.items()
+            if partial not in filed
+            or filed[partial] != receipt  # I15: a forecast that was wrong does not stand for a receipt
+        }

@@ -4,28 +4,28 @@ A replica may act on anything in a decision without breaking P3, since a decisio
 """
 
 from collections.abc import Iterable
+from itertools import chain
 
 from msgspec.structs import replace
 
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Status
+from headrace.core.messages.rosters import Roster
 from headrace.core.monitoring.measures import Measures, pool
-from headrace.core.stored.records import Decision, PartialSum
+from headrace.core.stored.records import Decision
 from headrace.protocol.log.log_state import LogState
 
 
 def annotate(
     decision: Decision,
-    partials: list[PartialSum],
+    rosters: list[Roster],
     previous: Decision,
     model: ModelSpec,
     log_state: LogState,
     statuses: Iterable[Status | None],
     ensemble_ranks: int = 0,
-) -> tuple[Decision, list[PartialSum]]:
-    """The decision, and its partial sums without their measures, which the ledger keeps only pooled.
-
-    `statuses` has the latest of every member, or None if it has not been heard. `ensemble_ranks` are those
+) -> Decision:
+    """`statuses` has the latest of every member, or None if it has not been heard. `ensemble_ranks` are those
     of all simulations together, if the run is an ensemble and run.toml has their number.
     """
     step = log_state.furthest_step
@@ -34,27 +34,24 @@ def annotate(
         steps = log_state.member_steps.values()
         reached = step * len(ended - failed) + sum(steps) * len(running) // max(1, len(steps))
         step = reached // max(ranks, len(running) + len(ended))
-    measures = pool(partial.measures for partial in partials) or Measures()
-    decision = replace(
+    measures = pool(roster.pooled for roster in rosters) or Measures()
+    return replace(
         decision,
         metrics=tuple((name, mean) for name, mean, _ in measures.metrics),
         maxima=measures.maxima,
         ranges=measures.ranges,
         weight_size=measures.weight_size,
-        main=_choose_main(previous.main, partials, statuses),
+        main=_choose_main(previous.main, rosters, statuses),
         step=step,
         offered=log_state.counts.get("offered", 0),
         fingerprint=model.fingerprint,
         hyperparameters="" if previous.fingerprint == model.fingerprint else model.hyperparameters,
     )
-    return decision, [
-        replace(partial, measures=None) if partial.measures else partial for partial in partials
-    ]
 
 
-def _choose_main(main: int, partials: list[PartialSum], statuses: Iterable[Status | None]) -> int:
+def _choose_main(main: int, rosters: list[Roster], statuses: Iterable[Status | None]) -> int:
     """It stays until it has died or left, or its node is lost. While it lives it may be writing files."""
-    contributors = [contribution.trainer for partial in partials for contribution in partial.contributions]
+    contributors = [*chain.from_iterable(roster.trainers for roster in rosters)]
     if main in contributors or (main and any(_may_have(status, main) for status in statuses)):
         return main
     return min(contributors)

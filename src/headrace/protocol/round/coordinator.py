@@ -22,9 +22,10 @@ from msgspec.structs import replace
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
 from headrace.core.messages.assignment import VoteTerms
-from headrace.core.messages.rows import PackedRow, ResultHeld, RowSummary
+from headrace.core.messages.rosters import Roster
+from headrace.core.messages.rows import PackedRow, ResultHeld, RowOffer
 from headrace.core.settings.config import Config
-from headrace.core.stored.records import Decision, PartialSum, Phase
+from headrace.core.stored.records import Decision, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest, VersionLanded
@@ -191,6 +192,7 @@ class Coordinator:
         self._quarantine = Quarantine(random)
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
+        self._voted_on = -1  # the latest version for which a ballot has been heard
         self._turnout: Turnout | None = None  # of the version that was last proposed
         self.disputes = Disputes(commit_log)
         self.checkers = Checkers(commit_log, membership, self.disputes, config, now)
@@ -286,6 +288,8 @@ class Coordinator:
                     node = self._membership.seen[status.stager].node
                     self.disputes.hear(node, status, now)
                     self.checkers.hear(node, status, now)
+                    if status.node.ballots and status.version > self._voted_on:
+                        self._voted_on = status.version
                 self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
@@ -332,10 +336,11 @@ class Coordinator:
         self._digest_sent = False  # to the commit log, for the version that this round builds on
 
     def _hear_packed(self, packed: PackedRow, now: float) -> list[CoordinatorEffect]:
-        row = packed.summary
+        row = packed.offer
         if not self._rows.hear_packed(packed) or row is None or row.version != self.version:
             return []
-        self.slow_nodes.note_sealed((stager for stager, partials, _ in row.offers if partials), now)
+        if self.slow_nodes.relieved:  # only their waits are judged
+            self.slow_nodes.note_sealed(filter(None, map(row.stagers.get, row.sealed.receipts)), now)
         return self._step_round(row, now)
 
     def _step_round(
@@ -363,11 +368,15 @@ class Coordinator:
                     if self.round.phase is not RoundPhase.COLLECTING:
                         self.slow_nodes.note_close(now)
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, effect)))
-                case Propose(decision, partials):
-                    self.phase = CoordinatorPhase.UPDATING
-                    self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
+                case Propose(decision, rosters):
+                    assert self.round.planned is not None
+                    self.phase, stagers = CoordinatorPhase.UPDATING, set(self.round.planned.partials.values())
+                    trainers = sum(len(roster.trainers) for roster in rosters)
+                    self._turnout = Turnout(
+                        trainers, len(stagers), _count_nodes(self._membership, self._commit_log)
+                    )
                     sources = self._membership, self._commit_log, self._config
-                    effects.append(Propose(*_annotated(self, *sources, decision, partials)))
+                    effects.append(Propose(_annotated(self, *sources, decision, rosters), rosters))
         return effects
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
@@ -412,7 +421,7 @@ class Coordinator:
         )
         return self._step_round(survey, now)
 
-    def _sum_up(self, left_out: set[int]) -> tuple[list[RowSummary], RowSummary]:
+    def _sum_up(self, left_out: set[int]) -> tuple[list[RowOffer], RowOffer]:
         """The rows, and the sidelined. Those count if nobody else has a gradient, or a drain needs them."""
         is_running = self._commit_log.log_state.phase is Phase.RUNNING
         slow = map(self._status_of, self.slow_nodes.sidelined - left_out)
@@ -420,13 +429,13 @@ class Coordinator:
         rows = self._rows.without(left_out | {status.stager for status in sidelined})
         if sidelined and not any(row.has_gradients for row in rows):
             rows, sidelined = self._rows.without(left_out), []
-        return rows, RowSummary.of(sidelined)
+        return rows, RowOffer.of(sidelined)
 
     def _status_of(self, stager: int) -> Status | None:
         return seen.status if (seen := self._membership.seen.get(stager)) else None
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
-        if self.vote.state or self.vote.version != self.version:
+        if self.vote.state or self.vote.version != self.version or self._voted_on < self.version:
             return
         voters = _voters(self._membership, self._commit_log, now)
         is_awaited = is_awaited or voters.have_gradients(self.version)
@@ -652,8 +661,8 @@ def _annotated(
     commit_log: CommitLog,
     config: Config,
     decision: Decision,
-    partials: list[PartialSum],
-) -> tuple[Decision, list[PartialSum]]:
+    rosters: list[Roster],
+) -> Decision:
     previous = commit_log.pointer.decision
     assert previous is not None and rounds.layout.model is not None
     seen = membership.seen
@@ -661,12 +670,12 @@ def _annotated(
     settings = config.simulation
     ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
     model, log_state = rounds.layout.model, commit_log.log_state
-    return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
+    return annotate(decision, rosters, previous, model, log_state, statuses, ensemble_ranks)
 
 
 def _gathering_s(round: Round, rows: Rows, membership: Membership, version: int) -> float:
-    """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
-    if not membership.is_large or round.phase is RoundPhase.SUMMING:
+    """A survey passes over every gradient that is still open. So news waits for more, if any is due."""
+    if round.phase is RoundPhase.SUMMING:
         return 0.0
-    is_last = rows.are_all_in(version, sealed=round.planned is not None)
+    is_last = rows.are_all_in(version, round.planned.partials.keys() if round.planned else None)
     return 0.0 if is_last else GATHERING_S_A_STAGER * len(membership.seen)

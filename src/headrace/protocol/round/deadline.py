@@ -1,5 +1,6 @@
 """For one round: whose gradients are worth planning for, and when to stop waiting. See waiting.py."""
 
+import math
 import statistics
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
@@ -57,6 +58,9 @@ class RoundDeadline:
         self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
         self._in_step_s: dict[int, float] = {}  # by those that need no grant: see UpdateLag
         self._is_extending = False  # one of those has yet to submit
+        self._read: Candidates | None = None  # the last, from which these two are:
+        self._comes_at: dict[int, float] = {}  # by open partial sum, with its slip
+        self._median_due_at: float | None = None
 
     def choose(
         self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float
@@ -64,7 +68,9 @@ class RoundDeadline:
         self._estimate(survey, candidates, now)
         extension_s = self._extension_s(survey, now)
         wanted = self._wanted(survey, candidates, planned, extension_s, now)
-        awaited = [announced for partial, announced in candidates.open.items() if partial in wanted]
+        awaited = list(candidates.open.values())
+        if len(wanted) < len(candidates.stagers):
+            awaited = [announced for announced in awaited if announced.id in wanted]
         in_plan = planned.partials if planned else ()
         close_at = self._closing_time(survey, awaited, candidates.unannounced, in_plan, extension_s, now)
         return PlanChoice(
@@ -91,7 +97,8 @@ class RoundDeadline:
             history.timed_redo_s = min(now - planned.at, 2 * history.redo_s(survey))
         history.extensions.note_used(self._base, self._extended_s.keys(), now)
 
-    def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
+    def _read_offers(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
+        """What takes a pass over all stagers, and changes only with their offers."""
         computes_s = [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
         # Of two nodes, every median is set by the slower.
         is_uneven = (
@@ -99,20 +106,32 @@ class RoundDeadline:
         )
         self.compute_s = min(computes_s) if is_uneven else statistics.median(computes_s)
         self._usual = statistics.median_low if is_uneven else statistics.median_high
-        # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
-        least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
-        self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
         self._missing_rounds = [status for row in survey.rows for status in row.missing_rounds]
         for gradients in (status.gradients for status in self._missing_rounds):
             self._owed.update(each.id for each in gradients.announced if each.misses or gradients.misses)
             self._owed.update(each.id for each in gradients.partials if gradients.misses)
-        for partial in candidates.open.keys() - self._due_at.keys():
-            if (due_in_s := candidates.open[partial].due_in_s) is not None:
-                self._due_at[partial] = now + due_in_s
-        due_at = [at for at in map(self._due_at.get, candidates.stagers) if at is not None]
-        self._heavy.hear(candidates.open, self._grace_s, now)
+        due_at, self._comes_at = self._due_at, {}
+        for partial, announced in candidates.open.items():
+            if partial not in due_at and announced.due_in_s is not None:
+                due_at[partial] = now + announced.due_in_s
+            if partial in due_at:
+                self._comes_at[partial] = due_at[partial] + announced.slip_s
+        times = list(due_at.values())
+        if not due_at.keys() <= candidates.stagers.keys():
+            times = [at for partial, at in due_at.items() if partial in candidates.stagers]
+        self._median_due_at = self._usual(times) if times else None
+
+    def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
+        if is_news := candidates is not self._read:
+            self._read = candidates
+            self._read_offers(survey, candidates, now)
+        # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
+        least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
+        self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
+        if is_news:
+            self._heavy.hear(candidates.open, self._grace_s, now)
         heavy_at = [self._due_at[p] for p in self._heavy.awaited_until if p in candidates.stagers]
-        self._usual_due_at = max([self._usual(due_at), *heavy_at]) if due_at else None
+        self._usual_due_at = None if self._median_due_at is None else max([self._median_due_at, *heavy_at])
         trainers = max(1, candidates.trainers + candidates.unannounced)
         worst_s = self._history.lateness.worst_of(trainers)
         self._spread_s = max(self._least_grace_s, survey.answer_s, SLIP_SHARE * self.compute_s, worst_s)
@@ -150,10 +169,15 @@ class RoundDeadline:
     ) -> set[int]:
         """The partial sums that the plan should name, if the round does not close now."""
         latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
-        late = [p for p, at in self._due_at.items() if at > latest_at and p not in candidates.sealed]
+        late = []
+        if max(self._comes_at.values(), default=latest_at) > latest_at:
+            late = [partial for partial in self._comes_at if self._due_at[partial] > latest_at]
         struck = set() if extension_s else self._struck(survey, candidates, planned, now)
-        timely = candidates.stagers.keys() - late - struck
+        timely = set(candidates.stagers)
+        timely.difference_update(late, struck)
         if planned is None:
+            return timely
+        if planned.partials.keys() == timely:
             return timely
         if not (newcomers := timely.difference(planned.partials)):
             return planned.partials.keys() - struck
@@ -168,9 +192,11 @@ class RoundDeadline:
         self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float
     ) -> set[int]:
         """The partial sums that began so late, or have slipped so far, that they are not worth the wait."""
-        due_at, still_open = self._due_at, candidates.open
-        comes_at = {p: due_at[p] + each.slip_s for p, each in still_open.items() if p in due_at}
-        if self._usual_due_at is None or not comes_at:
+        comes_at, still_open = self._comes_at, candidates.open
+        if (
+            self._usual_due_at is None
+            or max(comes_at.values(), default=-math.inf) <= self._usual_due_at + self._spread_s
+        ):
             return set()
         # If most have slipped, nobody is late.
         usual_at = self._usual([*comes_at.values(), *[now] * len(candidates.sealed)])

@@ -5,6 +5,9 @@
     SUMMING      the plan names only sealed partial sums, and the last slices are under way
     DECIDING     the result is held twice and whole beside a replica, and its swap has been proposed
 
+Each row makes one offer, which is taken whole unless something in it cannot count. So the end of a round
+costs a few steps for each row, and none for each stager.
+
 Nobody applies an undecided result (I2), so a plan may be replaced at any time before DECIDING. Timers and
 estimates therefore only choose between plans, and never make one safe. They are all behind `Waiting`.
 """
@@ -13,9 +16,11 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import chain
 
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
-from headrace.core.messages.rows import ResultHeld, RowSummary
+from headrace.core.messages.rosters import Roster
+from headrace.core.messages.rows import ResultHeld, RowOffer
 from headrace.core.stored.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.round.copies import Copies
@@ -43,7 +48,7 @@ class GradientVoided:
     gradient: int
 
 
-Event = Surveyed | Reported | RowSummary | ResultHeld | PlanFailed | GradientVoided
+Event = Surveyed | Reported | RowOffer | ResultHeld | PlanFailed | GradientVoided
 
 
 class RoundPhase(Enum):
@@ -60,10 +65,10 @@ class Round:
         self.phase = RoundPhase.COLLECTING
         self.planned: Planned | None = None
         self._closed_at = math.inf  # the first time
-        self._sealed: list[PartialSum] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its gradients up to this one never count
-        self._sifted: dict[RowSummary, Candidates] = {}
-        self._sifted_on: object = None  # what those were held against
+        self._candidates = Candidates([], 0)  # as last surveyed
+        self._taken: dict[RowOffer, RowOffer] = {}  # what could count of each offer then
+        self._taken_on: object = None  # and what those were held against
         waiting.open(base)
 
     def step(self, event: Event, now: float) -> list[RoundEffect]:
@@ -75,8 +80,8 @@ class Round:
         match event:
             case Reported(statuses):
                 return [Wake(now)] if self._hear(statuses) else []
-            case RowSummary():  # from a relay, in place of statuses
-                return [Wake(now)] if event.offers and self.phase is not RoundPhase.SUMMING else []
+            case RowOffer():  # from a relay, in place of statuses
+                return [Wake(now)] if event.stagers and self.phase is not RoundPhase.SUMMING else []
             case ResultHeld(stager, attempt, update):
                 if self.planned is None or attempt != self.planned.attempt:
                     return []
@@ -89,7 +94,10 @@ class Round:
 
     def is_in_plan(self, trainer: int) -> bool:
         """Whether a gradient of this trainer's may be about to count, so that it cannot be voided (I5)."""
-        return any(c.trainer == trainer for partial in self._sealed for c in partial.contributions)
+        return any(trainer in roster.trainers for roster in self._rosters())
+
+    def _rosters(self) -> list[Roster]:
+        return self._candidates.rosters_of(self.planned) if self.planned else []
 
     @property
     def compute_s(self) -> float:
@@ -127,8 +135,9 @@ class Round:
         return is_timely
 
     def _on_survey(self, survey: Surveyed, now: float) -> list[RoundEffect]:
-        candidates = self._candidates(survey)
-        if not (candidates.has_offers and survey.state):
+        before, was_planned = self._candidates, self.planned
+        candidates = self._gather(survey)
+        if not (survey.state and any(row.stagers and row.version == self.base for row in survey.rows)):
             return self._drop_plan()
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []
         if not candidates.stagers:
@@ -137,42 +146,61 @@ class Round:
         if self.phase is not RoundPhase.SUMMING:
             effects += self._collect(survey, candidates, now)
         if planned := self.planned:
-            self._sealed = list(filter(None, map(candidates.sealed.get, planned.partials)))
-            still_open = filter(None, map(candidates.open.get, planned.partials))
-            planned.progress = min((announced.progress for announced in still_open), default=1.0)
+            if candidates is not before or planned is not was_planned:
+                still_open = candidates.open.items()
+                planned.progress = min(
+                    (a.progress for p, a in still_open if p in planned.partials), default=1.0
+                )
             effects += self._decide_if_held(planned, survey, now)
         return effects
 
-    def _candidates(self, survey: Surveyed) -> Candidates:
-        """A row is sifted again only if it has changed, or what it is held against has."""
-        terms = survey.state, tuple(survey.members), dict(self._void)
-        known = self._sifted if terms == self._sifted_on else {}
-        self._sifted = {row: known.get(row) or self._sift(row, survey) for row in survey.rows}
-        self._sifted_on, found = terms, Candidates()
-        for of_row in self._sifted.values():
-            found.add(of_row)
-        return found
+    def _gather(self, survey: Surveyed) -> Candidates:
+        """An offer is looked at again only if it is new, or what it is held against is."""
+        terms, rows = (survey.state, tuple(survey.members), dict(self._void)), survey.rows
+        known = self._taken if terms == self._taken_on else {}
+        if list(known) != rows or not known:
+            self._taken, self._taken_on = (
+                {row: known.get(row) or self._take(row, survey) for row in rows},
+                terms,
+            )
+            unannounced = sum(
+                row.unannounced if row.version == self.base else row.expected_later for row in rows
+            )
+            self._candidates = Candidates(
+                [taken for taken in self._taken.values() if taken.version == self.base], unannounced
+            )
+        return self._candidates
 
-    def _sift(self, row: RowSummary, survey: Surveyed) -> Candidates:
-        if row.version != self.base:
-            return Candidates(unannounced=row.expected_later)
-        found = Candidates(unannounced=row.unannounced, has_offers=bool(row.offers))
-        for stager, partials, announcements in row.offers:
-            if stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
+    def _take(self, offer: RowOffer, survey: Surveyed) -> RowOffer:
+        """What can count of it."""
+        members = survey.members
+        if (
+            offer.version != self.base
+            or not offer.stagers
+            or (
+                offer.state
+                == survey.state  # I3: an offer is not taken whole if any of it is from other weights
+                and all(
+                    map(members.__contains__, offer.stagers.values())
+                )  # I4: nor if it has a dead stager's
+                and self._void.keys().isdisjoint(offer.sealed.trainers)  # I5: nor if a gradient may be void
+            )
+        ):
+            return offer
+        counting = [announced.id for announced in offer.open.values() if announced.state == survey.state]
+        for partial in offer.sealed.partials:
+            if partial.state != survey.state:  # I3: a version builds on one set of weights
                 continue
-            for partial in partials:
-                if partial.state != survey.state:  # I3: a version builds on one set of weights
-                    continue
-                if self._is_void(partial):  # I5: a voided gradient never counts, as it was called missed
-                    continue
-                found.sealed[partial.id], found.stagers[partial.id] = partial, stager
-                found.submitted += len(partial.contributions)
-            for announced in announcements:
-                if announced.state == survey.state:
-                    found.open[announced.id], found.stagers[announced.id] = announced, stager
-                    found.submitted += announced.submitted
-        found.trainers = found.trainers_in(found.stagers)
-        return found
+            if self._is_void(partial):  # I5: a voided gradient never counts, as it was called missed
+                continue
+            counting.append(partial.id)
+        return offer.only(
+            {
+                partial
+                for partial in counting
+                if offer.stagers[partial] in members  # I4: a dead stager's samples are reported as dropped
+            }
+        )
 
     def _is_void(self, partial: PartialSum) -> bool:
         void = self._void
@@ -183,7 +211,7 @@ class Round:
 
     def _drop_plan(self) -> list[RoundEffect]:
         changed = self.planned is not None or self.phase is not RoundPhase.COLLECTING
-        self.phase, self.planned, self._sealed = RoundPhase.COLLECTING, None, []
+        self.phase, self.planned = RoundPhase.COLLECTING, None
         return [Broadcast()] if changed else []
 
     # Choosing a plan.
@@ -218,7 +246,7 @@ class Round:
         self.phase = RoundPhase.SUMMING  # from here on the plan names only sealed partial sums (I7)
         self._closed_at = min(self._closed_at, now)
         self._waiting.note_close(now)
-        return [*effects, FileReceipts(candidates.receipts_of(self.planned.partials))]
+        return [*effects, FileReceipts(candidates.receipts_of(self.planned.partials.keys()))]
 
     def _plan(
         self, survey: Surveyed, candidates: Candidates, wanted: set[int], now: float
@@ -253,14 +281,14 @@ class Round:
             return []
         if not (update := held_twice or copies.in_stagers(1)):
             return []
-        with_replicas = [stager for row in (*survey.rows, survey.sidelined) for stager in row.with_replicas]
+        with_replicas = [*chain.from_iterable(row.with_replicas for row in (*survey.rows, survey.sidelined))]
         # I20: a cut could leave a mean in pieces, so that no trainer could apply it. One must have it all.
         if not copies.is_at_hand(with_replicas, update):
             return []
         self._waiting.note_proposal(survey, planned, now)
-        contributions = [c for partial in self._sealed for c in partial.contributions]
-        samples = sum(c.samples for c in contributions)
-        loss = sum(c.loss * c.samples for c in contributions) / samples
+        rosters = self._rosters()
+        samples = sum(roster.samples for roster in rosters)
+        loss = sum(roster.loss_sum for roster in rosters) / samples
         self.phase = RoundPhase.DECIDING
         decision = Decision(self.base + 1, survey.state, planned.attempt, update, samples, loss)
-        return [Propose(decision, self._sealed)]
+        return [Propose(decision, rosters)]

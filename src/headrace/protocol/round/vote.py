@@ -16,7 +16,6 @@ from typing import NamedTuple
 
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import VoteTerms
-from headrace.core.stored.records import PartialSum
 
 ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 
@@ -42,11 +41,6 @@ class Turnout(NamedTuple):
     trainers: int
     nodes: int
     of_nodes: int  # as in Voters
-
-    @classmethod
-    def of(cls, partials: list[PartialSum], of_nodes: int) -> "Turnout":
-        trainers = sum(len(partial.contributions) for partial in partials)
-        return cls(trainers, len({partial.stager for partial in partials}), of_nodes)
 
 
 @dataclass

@@ -56,7 +56,8 @@ class Waiting:
         self._stalls.note_failure()
 
     def note_proposal(self, survey: Surveyed, planned: Planned, now: float) -> None:
-        self._gradients_seen = {s: count for s, count in self._gradients_seen.items() if s in survey.members}
+        if len(seen := self._gradients_seen) > len(survey.members):
+            self._gradients_seen = {s: count for s, count in seen.items() if s in survey.members}
         self._summings_s.append(now - self._closed_at)
         self._deadline.end(survey, planned, now)
 

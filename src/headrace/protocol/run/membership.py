@@ -221,7 +221,7 @@ class Membership:
     @property
     def reading_gap_s(self) -> float:
         """How long a choice may stand that takes a pass over all statuses, and that no round waits for."""
-        return self.is_large * len(self.seen) / READ_STATUSES_PER_S
+        return len(self.seen) / READ_STATUSES_PER_S
 
     def staffed_nodes(self) -> set[str]:
         """Those that may have trainers."""
