@@ -72,7 +72,7 @@ def test_only_answers_witnesses_and_a_row_that_needs_help_are_sent_unpacked():
     assert unpacked(map(status, row)) == list(row)
     assert unpacked(map(computing, row)) == [1, 2]
     assert unpacked(map(sealed, row)) == []
-    assert unpacked(sealed(n, attempt=5, update=9, replicas=int(n > 20)) for n in row) == [1, 2, 21, 22]
+    assert unpacked(sealed(n, attempt=5, update=9, replicas=int(n > 20)) for n in row) == []
     assert unpacked(status(n, lacks=int(n == 7)) for n in row) == list(row)
     assert unpacked(map(status, row)) == [7]
     assert unpacked(status(n, heartbeat=99) for n in row) == list(row)

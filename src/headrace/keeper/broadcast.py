@@ -251,7 +251,7 @@ class Broadcaster(Receiver):
                     suspected=suspected,
                     relieved=relieved,
                     steps_down=steps_down,
-                    returning=tuple(filter(returning.__contains__, members)),
+                    returning=tuple(filter(returning.__contains__, members)) if returning else (),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
                     closes_in_s=rounds.round.closes_in_s(now),

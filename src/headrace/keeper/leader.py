@@ -44,7 +44,17 @@ from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
+from headrace.protocol.effects import (
+    Broadcast,
+    FileReceipts,
+    Instant,
+    Notice,
+    Propose,
+    RecordState,
+    Soon,
+    Then,
+    Wake,
+)
 from headrace.protocol.log.commit_log_events import (
     CallOff,
     Confirm,
@@ -267,6 +277,7 @@ class Leader:
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = self._unpacked_at = 0.0
         self._review_due_at = float("-inf")
+        self._has_filed_ahead = False  # since the feeders' last assignment
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leavers = Leavers(commit_log, self._has_looked)
 
@@ -341,8 +352,8 @@ class Leader:
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
     def _on_statuses(self, report: GroupReport) -> None:
-        if report.holding:
-            self._step_rounds(report.holding)
+        for holding in report.holdings:
+            self._step_rounds(holding)
         if report.row:  # first, so that statuses which it has too do not outdate its offer
             self._step_rounds(report.row)
         if report.accused:  # or what they said before they fell silent would later be taken for an answer
@@ -436,14 +447,17 @@ class Leader:
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
             self._admission.tick()
-            self.writer.step(FileSegment())
+            if not self._has_filed_ahead:  # or a segment goes with each version's receipts
+                self.writer.step(FileSegment())
+            self._has_filed_ahead = False
         # A standby that cannot hear us sees from the swaps that we are alive.
         if self._host.now() > max(self.commit_log.swapped_at, self._confirmed_at) + UNHEARD_SILENCE_S / 3:
             self._confirmed_at = self._host.now()
             self.writer.submit(Confirm(), lambda: None)
 
     def _on_heartbeat(self) -> None:
-        self._unpack()
+        if self._clock() >= self._unpacked_at + self._membership.reading_gap_s:
+            self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
         self.writer.step(NoteRelays(tuple(self._broadcaster.links)))
         self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
@@ -509,7 +523,8 @@ class Leader:
             self._announce()
 
     def _step_checkpoints(self, event: ScheduleEvent) -> None:
-        self._unpack()
+        if not isinstance(event, ConsiderCommit | ConsiderRestore):  # those come with their statuses
+            self._unpack()
         self._carry_out(self._checkpoints.step(event, self._now()))
 
     def _step_shutdown(self, event: ShutdownEvent) -> None:
@@ -536,6 +551,10 @@ class Leader:
                     announce = True
                 case Propose(decision, rosters, state):
                     self.writer.submit(Decide(decision, rosters, state), self._on_decided)
+                case FileReceipts():
+                    segments = self.commit_log.log_state.segments
+                    self.writer.step(effect)
+                    self._has_filed_ahead |= self.commit_log.log_state.segments > segments
                 case RecordDigest():
                     self.writer.submit(effect, self._announce)
                 # Timers.

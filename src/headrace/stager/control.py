@@ -4,6 +4,7 @@ Every stager has an `Uplink`. Two in each group also act as a `GroupRelay` betwe
 """
 
 from collections.abc import Callable
+from functools import partial
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
@@ -23,9 +24,10 @@ from headrace.core.messages import (
     Status,
     Trace,
 )
+from headrace.core.messages.rows import ResultHeld
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
-from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
+from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums, is_sealed
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -70,7 +72,9 @@ class GroupRelay(Receiver):
         self._latest: dict[int, Status] = {}
         self._unsent: dict[int, Status] = {}
         self._packer, self._event_batches = RowPacker(), list[EventBatches]()
+        self._holdings: list[ResultHeld] = []
         self._flush_at = float("inf")
+        self._is_pressing = False  # the round may be waiting for the report that is then due
         self.pulses = PulseWatch()
         keeper.receiver = self
 
@@ -106,30 +110,45 @@ class GroupRelay(Receiver):
     def pass_up(self, message: Status | EventBatches | Trace) -> None:
         assignment = self.assignment
         if isinstance(message, EventBatches) and assignment and assignment.packs_rows:
-            self._event_batches.append(
-                message
-            )  # a message of its own would cost the leader more than it does
-            return self._flush_within(assignment.heartbeat_s / 4)
+            if not self._event_batches:  # a message of its own would cost the leader more than each does
+                send = partial(self._send_batches, self._event_batches)
+                self._view.host.after(assignment.heartbeat_s / 2, send)
+            return self._event_batches.append(message)
         if not isinstance(message, Status):
-            if self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
-                self.keeper.send(message)
-            return
+            self._send_batches(self._event_batches)  # first, as the leader takes them only in order
+            return self._send(message)
         if assignment is None or message.term != assignment.term:
             return
         before = self._latest.get(message.stager)
         self._latest[message.stager] = self._unsent[message.stager] = message
+        if (
+            before
+            and self._packs
+            and (held := holding_in(before, message, self._latest.values(), self._copies_wanted))
+        ):
+            self._holdings.append(held)
         if assignment.first_relay != self._view.me:
-            delay_s = assignment.heartbeat_s / 4
+            self._flush_within(assignment.heartbeat_s / 4)
         elif before and self._packs and is_only_of_sums(before, message):
-            delay_s = assignment.heartbeat_s / 4
-            holding = holding_in(before, message, self._latest.values(), self._copies_wanted)
-            if holding and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
-                self.keeper.send(GroupReport([], holding=holding))
+            self._flush_within(assignment.heartbeat_s)
         elif before and self._is_urgent(before, message, assignment):
-            delay_s = 0
+            self._is_pressing = True
+            self._flush_within(0)
         else:
-            delay_s = assignment.heartbeat_s / 16
-        self._flush_within(delay_s)
+            self._flush_within(assignment.heartbeat_s / 16)
+        if self._holdings and not self._is_pressing and is_sealed(assignment, self._latest):
+            self._send(GroupReport([], holdings=tuple(self._holdings)))
+            self._holdings = []
+
+    def _send_batches(self, waiting: list[EventBatches]) -> None:
+        """Unless they have gone with a report."""
+        if waiting and waiting is self._event_batches:
+            self._send(GroupReport([], event_batches=tuple(waiting)))
+            self._event_batches = []
+
+    def _send(self, message: Message) -> None:
+        if self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+            self.keeper.send(message)
 
     @property
     def _copies_wanted(self) -> int:
@@ -175,10 +194,9 @@ class GroupRelay(Receiver):
         )
         if not finished:
             return False
-        if (plan := assignment.round.plan) and any(each == status.stager for each, _ in plan.partials):
-            planned = [self._latest.get(stager) for stager, _ in plan.partials]
-            if all(each and each.gradients.partials and each.version == status.version for each in planned):
-                return True
+        plan = assignment.round.plan
+        if plan and is_sealed(assignment, self._latest) and status.stager in dict(plan.partials):
+            return True
         # Those who were in the last round say nothing until they begin on this one.
         return not any(
             other.gradients.working or (other.gradients.partials and other.version < status.version)
@@ -186,16 +204,17 @@ class GroupRelay(Receiver):
         )
 
     def _flush(self, accused: tuple[int, ...] = ()) -> None:
-        event_batches, self._event_batches = self._event_batches, []
-        if (self._unsent or accused or event_batches) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+        if (self._unsent or accused) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
             report = GroupReport(list(self._unsent.values()))
             if self._unsent and self.assignment and self._packs:
                 latest = [self._latest[member] for member in self._row if member in self._latest]
                 report = self._packer.pack(report.statuses, latest, self.assignment)
-            report.accused, report.event_batches = accused, tuple(event_batches)
+            report.accused, report.holdings = accused, tuple(self._holdings)
+            if self._event_batches and not self._is_pressing:
+                report.event_batches, self._event_batches = tuple(self._event_batches), []
             self.keeper.send(report)
-            self._unsent = {}
-        self._flush_at = float("inf")
+            self._unsent, self._holdings = {}, []
+        self._flush_at, self._is_pressing = float("inf"), False
 
     def _regroup(self, layout: Layout) -> None:
         me = self._view.me

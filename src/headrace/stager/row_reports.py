@@ -6,16 +6,17 @@ latest about once a heartbeat, and until then they are as if on their way, which
 goes by itself if the leader would otherwise wait for it:
 
     an answer    to a heartbeat
-    a witness    one of the row's first two to vote for a digest, to repeat a step, or to hold a whole result
+    a witness    one of the row's first two to vote for a digest, or to have repeated its step
     from one     that is suspected or relieved, or has just gained or lost the main trainer
     any          while a member needs help, since its mates are its nearest donors
 
 Every row has its result at about the same time, just as the leader decides. So a status with no other news
-than that waits, and a `ResultHeld` of a few bytes goes ahead of it.
+than that waits for the next report, and a `ResultHeld` of a few bytes goes ahead of it. Nothing can be
+decided before the row's offer is sealed, so that word waits until then, and shares its report.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec import msgpack
 
@@ -32,6 +33,16 @@ def is_only_of_sums(before: Status, status: Status) -> bool:
         status.node,
         status.catch_up,
     ) == (before.gradients, before.node, before.catch_up)
+
+
+def is_sealed(assignment: Assignment, latest: Mapping[int, Status]) -> bool:
+    """Whether all of the row's part in the plan is. That is so if it has none."""
+    plan, decision = assignment.round.plan, assignment.decision
+    version = decision.version if decision else -1
+    return all(
+        (status := latest.get(stager)) and status.version == version and status.gradients.partials
+        for stager, _ in (reversed(plan.partials) if plan else ())
+    )
 
 
 def holding_in(before: Status, status: Status, row: Iterable[Status], wanted: int) -> ResultHeld | None:
@@ -77,13 +88,11 @@ class RowPacker:
         return GroupReport(news, row=packed)
 
     def _cannot_wait(self, status: Status) -> bool:
-        told, sums = self._told.get(status.stager), status.sums
-        claims: list[tuple[int, ...]] = [
+        told = self._told.get(status.stager)
+        claims = [
             (status.version, ballot.state, ballot.is_repeated, n > 0)
             for n, ballot in enumerate(status.node.ballots)
         ]
-        if sums.update:
-            claims.append((sums.attempt, sums.update, status.node.replicas > 0))
         open_ = [each for each in map(self._witnesses.__getitem__, claims) if len(each) < WITNESSES]
         is_witness = any(status.stager not in witnesses for witnesses in open_)
         for witnesses in open_:

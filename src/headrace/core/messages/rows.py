@@ -124,4 +124,4 @@ class GroupReport(Message):
     accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
     row: PackedRow | None = None
     event_batches: tuple[EventBatches, ...] = ()
-    holding: ResultHeld | None = None
+    holdings: tuple[ResultHeld, ...] = ()

@@ -310,8 +310,9 @@ class LogState(Struct):
         rest = replace(self, layout=Layout(), accounts={}, last_applied={})
         rest.attendance = Attendance()
         # By place in the list of ids, since the ids themselves would not compress.
-        rest.applied_at = {n: self.applied_at[id] for n, id in enumerate(trainers) if id in self.applied_at}
-        figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
+        times = enumerate(map(self.applied_at.get, trainers))
+        rest.applied_at = {place: at for place, at in times if at is not None}
+        figures = rest, list(self.accounts.values()), list(map(self.last_applied.__getitem__, trainers))
         return {
             FORMAT_KEY: b"%d" % migrations.FORMAT,
             LAYOUT_KEY: msgpack.encode(self.layout),

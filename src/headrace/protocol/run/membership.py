@@ -49,7 +49,7 @@ RESTART_S = 5.0  # for a stager that has been expelled to start afresh and join
 REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
-LAYOUT_MEMBERS_PER_S = 512  # a large grid admits newcomers together, and so rarely: see `Membership._admit`
+LAYOUT_MEMBERS_PER_S = 512  # newcomers are admitted together, and so rarely: see `Membership._admit`
 MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
 LEAST_MANY = 8  # stagers, which is more than one machine or one group's relays would have
 FEWEST_SKIPPED, MOST_SKIPPED = 3, 6  # heartbeats in a row
@@ -451,7 +451,7 @@ class Membership:
         It is given a relay of another row, or it would be declared lost with its samples.
         """
         layout = self._commit_log.log_state.layout
-        if self._commit_log.log_state.closed or (self.is_large and now < self._admit_at):
+        if self._commit_log.log_state.closed or now < self._admit_at:
             return []
         silent = (self.fallen_silent if self.is_large else self.silent)(now, CUT_OFF_S)
         own = next((row for row in layout.groups if caller in row), None) if caller.id in silent else None
@@ -481,7 +481,7 @@ class Membership:
         """
         if not self._newcomers or self._commit_log.log_state.closed:
             return []
-        if len(self._members) > LARGE_GRID and now < self._admit_at:
+        if now < self._admit_at:
             return []
         newcomers, self._newcomers = self._newcomers.values(), {}
         by_node, effects = defaultdict[str, list[int]](list), list[MembershipEffect]()
