@@ -253,15 +253,19 @@ class Batcher:
         kept, apart = _set_apart(draws, puts)
         if not apart:
             return draws
-        while (missing := count_of(draws) - count_of(kept) - 1) > 0 and self._buffer.ready:
+        while self._buffer.ready and (
+            missing := max(
+                count_of(draws) - count_of(kept) - 1, int(all(puts.has_failed(d.span) for d in apart))
+            )
+        ):
             if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
                 break
             harmless, others = _set_apart(more, puts)
             kept, apart = kept + harmless, apart + others
 
-        def turn(draw: Draw) -> tuple[bool, int, int]:
+        def turn(draw: Draw) -> tuple[bool, int, bool, int]:
             _, _, died = next(deaths.counts(draw.block.deaths, draw.lo, draw.hi))
-            return *puts.turn(draw.block.span.put), died
+            return *puts.turn(draw.block.span.put), puts.has_failed(draw.span), died
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment

@@ -45,6 +45,10 @@ class FatalPuts:
         case = self._cases.get(put) or _Case()
         return case.is_resting or case.is_out, len(case.failed)
 
+    def has_failed(self, span: Span) -> bool:
+        """Whether that sample has had its trial, so that another death with it would show nothing."""
+        return span.put in self._cases and span.lo in self._cases[span.put].failed
+
     def is_fatal(self, put: PutId) -> bool:
         return self.is_suspect(put) and len(self._cases[put].failed) >= FATAL_TRIALS
 
