@@ -1,4 +1,4 @@
-"""A row's offer is taken whole only if all of it can count, and a version names only its plan (I3 to I5, I8)."""
+"""An offer is taken whole only if it can all count, and a version names only its plan (I3, I4, I5, I8)."""
 
 import pytest
 from msgspec import msgpack
