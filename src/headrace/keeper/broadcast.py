@@ -221,6 +221,8 @@ class Broadcaster(Receiver):
         if self._chosen_in != (rounds.layout.epoch, membership.heartbeat):
             self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
         told, self._told_first, self._last = self._told_first, {}, []
+        accounts, seen, durable = commit_log.log_state.accounts, membership.seen, published.event_batches
+        closes_in_s = rounds.round.closes_in_s(now)
         for g, group in enumerate(rounds.layout.groups):
             members = [member.id for member in group]
             chosen = self._chosen.get(g)
@@ -246,7 +248,7 @@ class Broadcaster(Receiver):
                 trace=self._tracer.trace,
                 pulse_s=pulse_s,
                 packs_rows=packs_rows,
-                durable={member: published.event_batches.get(member, 0) for member in members},
+                durable={member: durable.get(member, 0) for member in members},
                 round=RoundOrders(
                     suspected=suspected,
                     relieved=relieved,
@@ -254,18 +256,14 @@ class Broadcaster(Receiver):
                     returning=tuple(filter(returning.__contains__, members)) if returning else (),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
-                    closes_in_s=rounds.round.closes_in_s(now),
+                    closes_in_s=closes_in_s,
                     batch_s=rounds.times.batch_s,
                     like_s=rounds.times.like_s,
                     sample_bytes=rounds.times.sample_bytes,
                     compute_s=rounds.round.compute_s,
-                    used=[
-                        partial
-                        for member in members
-                        for partial in commit_log.log_state.accounts[member].used
-                    ],
+                    used=[partial for member in members for partial in accounts[member].used],
                     verdicts=self._verdicts(own),
-                    heard={m: membership.seen[m].lease_from for m in members},
+                    heard={m: seen[m].lease_from for m in members},
                 ),
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,

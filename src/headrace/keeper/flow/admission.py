@@ -270,7 +270,7 @@ class Admission:
         self.stocks = balance.Stocks({status.stager: status for status in statuses})
         if not (fed := [status for status in statuses if status.node.active] or statuses):
             return
-        self._capacity = statistics.fmean(status.samples.capacity for status in statuses)
+        self._capacity = statistics.fmean([status.samples.capacity for status in statuses])
         reports = self._current_reports()
         offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode it
@@ -287,11 +287,11 @@ class Admission:
             self.throttle.update(
                 self._clock(),
                 used_bytes=log_state.counts.get("used_bytes", 0),
-                fill=statistics.fmean(status.samples.fill for status in fed),
+                fill=statistics.fmean([status.samples.fill for status in fed]),
                 capacity=capacity,
                 demand=demand,
                 step_s=step_s,
-                grain=statistics.fmean(status.samples.grain for status in fed) / len(fed),
+                grain=statistics.fmean([status.samples.grain for status in fed]) / len(fed),
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
             if self._config.staging.stock == "steps":
@@ -312,7 +312,7 @@ class Admission:
                         staffed=len(fed) / len(statuses),
                         pause_s=statistics.median_high(status.samples.pause_s for status in fed),
                         is_full=self.throttle.rate < 1,
-                        arrears_share=statistics.fmean(min(1.0, s.samples.arrears_share) for s in fed),
+                        arrears_share=statistics.fmean([min(1.0, s.samples.arrears_share) for s in fed]),
                     ),
                 )
             self._writer.step(

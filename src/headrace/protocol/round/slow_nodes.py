@@ -236,7 +236,8 @@ class SlowNodes:
 
     def _unexplained(self, status: Status) -> Slowest:
         """Its transits, less those that a silence of either end may have held up."""
-        silences_s = self._silences_s
+        if not (silences_s := self._silences_s):
+            return status.sums.transits
         return tuple(
             (peer, seconds)
             for peer, seconds in status.sums.transits

@@ -8,7 +8,6 @@ A transit also grows with the queue that it joins. So each stager counts its *lo
 tells a busy link from a slow one. Otherwise those that stand in for a slow stager would be found slow next.
 """
 
-import heapq
 from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 from operator import itemgetter
@@ -100,7 +99,9 @@ def delays_by_stager(
     if not pairs:
         return {}
     # Each stager's second slowest, which one bad peer does not change.
-    usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
+    usual_s = median_low([sorted(peers.values())[-2:][0] for peers in pairs.values()])
+    if max(max(peers.values()) for peers in pairs.values()) <= LATE * usual_s:
+        return {}
     usual_load = median_low(loads[stager] for stager in pairs) or 1
     limits_s = {stager: usual_s * _late(loads[stager] / usual_load) for stager in pairs}
     late = {}
