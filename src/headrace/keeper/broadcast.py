@@ -124,8 +124,9 @@ class Broadcaster(Receiver):
         if isinstance(message, GroupReport):
             self.relays.hear(self._relay_on[link], message.statuses)
             if self._tracer.trace:
-                for status in message.statuses:
-                    self._tracer.recorder.note_status(status.stager, status.number)
+                numbers = {status.stager: status.number for status in message.statuses}
+                for stager, number in (numbers | (message.row.numbers if message.row else {})).items():
+                    self._tracer.recorder.note_status(stager, number)
             if row := message.row:
                 row.offer = self._offers[link] = row.offer or self._offers.get(link)
             self._on_statuses(message)
