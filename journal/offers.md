@@ -1,0 +1,43 @@
+# A row's offer
+
+**Problem.** After [the leader's work was reordered](leaders-order.md), the time from a version's last gradient until every row is told was 12 ms with 8 stagers and 70 with 2,048. The target is three times the first.
+The leader's thread was 0.69 busy, against 0.5. Up to 64 stagers, relays passed every status on, so no small run tried the code that a large one uses.
+
+**The rule.** A row's first relay makes one *offer*, at every size. It has the row's announced partial sums, and a *roster* of the sealed ones.
+The relay has added up the samples and losses, pooled the measures, and packed the roster as etcd will hold it. The leader takes an offer whole, and a version holds the rosters' bytes.
+They are folded into the books after the rows are told, by this leader or the next.
+
+`tests/model/Offers.tla` came first. TLC finds no violation with two members and two terms, and finds one for each of six guards when it is removed.
+
+## Where this left the first design
+
+| The first design | What was built | Why |
+|---|---|---|
+| An offer has an id, and is announced, sealed or withdrawn as one. Plans name offers. | Plans still name partial sums. A row's offer is sealed when its part of the plan is. | One paused node would withdraw its row's 32 gradients, or the relay would need its own copy of the rules for strikes, extensions and heavy batches. An attempt and a row already name one set for all time. |
+| Rosters go ahead in a segment, and the version names them | The version holds them, compressed: 54 KB for 132. Only receipts go ahead. | A loss is known only at the seal. And a new leader must fold the last rosters before its first assignment, while it reads no files. A second key in etcd, written ahead, would save about 3 ms more [reasoned], for two more guards. |
+| Rosters are filed unopened | Each is opened as it arrives, in C: 23 µs a row when warm, and about 70 in the run | Every later leader must open what etcd holds, so one senseless roster would end the run for good. The books then need not open it again. |
+| Statuses come once a second | They go beside each offer as bytes, and are read at up to 1,600 a second | The leader needs them to make an offer itself when two relays overlap, and slow nodes are judged by the transits of the round's end. |
+
+So segments and the ledger's fold are unchanged. Only the value that etcd has for a version is new, and one from an earlier release still opens.
+
+MEASURED
+
+## The forks on the grid's size
+
+These are gone: whether relays pack their rows, how long a reading of the statuses stands, whether news waits for more, whether a replaced timer or a published segment causes a survey, how long a choice of relays stands, the wait for a new leader's calls, and the pace of admissions.
+Each is now one rule, in which a time is in proportion to the number of stagers.
+
+Packing small rows needed one more witness. A lone trainer's repeat of its step changes no digest, so its vote would have waited for the next heartbeat.
+
+These stay, all in the failure detector (`protocol/run/membership.py`): skipped heartbeats, the two measures of patience, and which silent rows are lent a relay.
+With the large grid's rules, a small run would notice a pause up to six heartbeats later, and one hiccup of eight stagers would lengthen its patience for a minute [reasoned]. The simulator runs them from five stagers up.
+A relay also still tells of two results among 12 rows or fewer, and of one among more.
+
+## Wrong guesses
+
+- That the passes over members were the tail. With them gone, the leader still took 49 ms to read 124 reports. Decoding one takes 23 µs when warm, but between system calls each cost 0.4 ms. The number of messages mattered more than their size.
+- That word of a result should go at once. Nothing can be decided before the row is sealed, so it only stood in the way of the seals.
+
+## Found on the way
+
+The new timing showed an old fault. A sample of a [fatal put](bad-samples.md) that had failed its trial could be tried again, which cost a sixth trainer and showed nothing. Untried samples now come first.
