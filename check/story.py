@@ -30,14 +30,19 @@ def _shows(c: Cluster, field: str, seconds: float) -> bool:
     return until(lambda: (c.seen.status.get(field) or 0) > 0, seconds)
 
 
+def _await_all(c: Cluster, field: str, roles: Sequence[Role]) -> None:
+    are_up = until(lambda: (c.seen.status.get(field) or 0) >= len(roles), 60)
+    c.demand("R1", are_up, f"status lacks some of the {field} 60 s after the start")
+
+
 def begin(c: Cluster) -> None:
     with c.down(c.ranks if c.mix["calm"] or c.mix["members"] else []):
         with c.down(c.roles):
             c.start()
         if c.mix["members"]:  # which may end before a feeder is up, and rightly lose their samples
-            until(lambda: (c.seen.status.get("feeders") or 0) >= len(c.feeders), 60)
+            _await_all(c, "feeders", c.feeders)
         if c.mix["calm"]:
-            until(lambda: (c.seen.status.get("trainers") or 0) >= len(c.trainers), 60)
+            _await_all(c, "trainers", c.trainers)
     recover(c, "the start", 90)
     _shows(c, "committed", 20)
 

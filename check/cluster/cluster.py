@@ -409,9 +409,17 @@ class Cluster:
         return came and (count == 1 or self.commits(count - 1, seconds))
 
     def in_step(self, seconds: float = 20) -> bool:
-        """Waits for every trainer to have a gradient applied, so that no earlier fault is still at work."""
-        since = now()
-        return until(lambda: all(self.seen.applied.get(t.life, 0) > since for t in self.trainers), seconds)
+        """Waits for every trainer to have a gradient applied, so that no earlier fault is still at work.
+
+        That takes two each, since the first may have been decided before the fault.
+        """
+        deadline = now() + seconds
+
+        def are_applied(since: float) -> bool:
+            applied = self.seen.applied
+            return until(lambda: all(applied.get(t.life, 0) > since for t in self.trainers), deadline - since)
+
+        return are_applied(now()) and are_applied(now())
 
     def retune(self) -> None:
         """While everything is down: the trainers that come next bring another learning rate."""

@@ -105,7 +105,7 @@ def _doubted(claim: Event) -> set[str]:
 
 def _running_losses(ev: Evidence) -> None:
     """Long after the last fault, `status` has the true counts of losses, or calls them unknown."""
-    ending = max((e["t"] for e in ev.events["ending"]), default=0)  # none, if it closed unbidden
+    ending = max((e["t"] for e in ev.events["ending"]), default=NEVER)  # none, if the story broke off
     if not ev.events["settled"] or any(e["t"] > ending for e in ev.events["fault"]):
         return
     said = [e for e in ev.events["status"] if e["live"] and e["t"] < ending][-1]["samples"]["dropped"]

@@ -32,6 +32,7 @@ ELSEWHERE = {
 LACKS = {
     "gpu": lambda: not torch.cuda.is_available() and "it needs a CUDA GPU",
     "plugin": lambda: not (shutil.which("c++") and shutil.which("cmake")) and "it needs c++ and cmake",
+    "science": lambda: not shutil.which("mpirun") and "it needs MPI",
     "soak": refusal,
     "span": lambda: not (shutil.which("mpicc") and shutil.which("mpirun")) and "it needs MPI",
 }

@@ -79,6 +79,13 @@ def failures(directory):
 
 
 @tiny
+def science(directory):
+    options = "--seeds 0 --updates 6 --overload 4 --ranks 2 --rollout 4"
+    result = main("science", f"{options} --picture {directory / 'picture.png'}")
+    assert result["promises_held"] and result["error_over_offline"] > 0 and result["disk_over_stream"] > 0
+
+
+@tiny
 def span(_):
     module("span.copying", PUTS={"small": (16, 16, 16)}, JOINS={"small": ((40, 40), (2, 2), (16, 16))})
     module("span.lenders", DOMAIN=(8, 8, 8), SPLITS=(2, 2, 2))

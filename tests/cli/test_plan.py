@@ -81,6 +81,25 @@ def test_four_times_the_nodes_need_at_most_twice_the_sockets():
     assert all(after[role] <= 2 * count for role, count in before.items())
 
 
+def test_it_says_whether_a_disk_could_take_what_the_trainers_do(tmp_path):
+    create_run(tmp_path, {})
+    command = [
+        sys.executable,
+        "-m",
+        "headrace",
+        "plan",
+        tmp_path,
+        "--json",
+        "--trainers",
+        "20",
+        "--disk-gb-s",
+    ]
+    roomy = json.loads(subprocess.check_output([*command, "1000"]))
+    assert f"{roomy['goodput_mb_s'] * 0.0036:,.2f} TB an hour" in roomy["advice"][-1]
+    slow = json.loads(subprocess.check_output([*command, str(roomy["goodput_mb_s"] / 4000)]))
+    assert "only 25.0% of" in slow["advice"][-1]
+
+
 def test_one_trainer_can_be_planned():
     assert predict(Config(), replace(SMALL, trainers=1, feeders=1), FAST).groups == 1
 

@@ -121,12 +121,15 @@ def plan(
         float, Option(min=1e-6, show_default=False, help="Of any trainer node, if some get less than that.")
     ] = 1e6,
     latency_ms: Annotated[float, Option(min=0, help="A round trip between two nodes.")] = 0.1,
+    disk_gb_s: Annotated[
+        float | None, Option(min=1e-6, help="What your file system can take, to compare with writing to it.")
+    ] = None,
     as_json: Annotated[bool, Option("--json", help="For programs.")] = False,
 ) -> None:
     """Predict a job's sockets, memory, round time and drop rate, under this run's settings."""
     import msgspec
 
-    from headrace.cli.plan import describe, predict
+    from headrace.cli.plan import compare_with_disk, describe, predict
     from headrace.cli.plan_round import Job, Network
 
     if ready_cut and target_after:
@@ -144,6 +147,8 @@ def plan(
     job = msgspec.structs.replace(job, trainers_per_node=trainers_per_node, team=team, on_gpus=gpu)
     network = Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3, slowest_link_gbit_s * 1e9 / 8)
     prediction = predict(Run.open(run_dir).config, job, network)
+    if disk_gb_s:
+        prediction.advice.append(compare_with_disk(prediction, job, disk_gb_s * 1e9))
     print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction, job))
 
 

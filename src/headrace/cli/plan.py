@@ -84,6 +84,20 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     return prediction
 
 
+def compare_with_disk(prediction: Prediction, job: Job, disk_bytes_s: float) -> str:
+    """Whether a subsample on disk would give the model as many distinct samples as the stream does."""
+    taken = prediction.goodput_mb_s * 1e6
+    whole = (
+        job.feeders * job.step_bytes / job.step_s
+    )  # each step is written once, however many windows have it
+    if (needed := min(taken, whole)) <= disk_bytes_s:
+        return (
+            f"Your file system could take all that the trainers do, which is {needed * 3600 / 1e12:,.2f} TB "
+            "an hour. If it has the room, writing that and training afterwards is as good."
+        )
+    return f"Your file system could take only {disk_bytes_s / needed:.1%} of what the trainers do."
+
+
 def _predict(config: Config, job: Job, network: Network) -> Prediction:
     elements = math.ceil(job.parameters * ELEMENTS_A_VALUE[config.training.wire_dtype])
     members = [Member(number + 1, "", "", "") for number in range(job.nodes)]
