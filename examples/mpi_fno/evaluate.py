@@ -71,6 +71,8 @@ def draw(scores, truth, path):
             k, each["power"][0], "k:" if each is true else "-", label=title, zorder=2 + (each is true)
         )
     spectra.set(title="Density's spectrum in a long rollout", xlabel="wave number")
+    spectra.set_xticks([0.2, 0.5, 1, 2, 4], ["0.2", "0.5", "1", "2", "4"])
+    spectra.set_xticks([], minor=True)
     spectra.legend(fontsize="small", frameon=False)
     figure.savefig(path, dpi=90)
 

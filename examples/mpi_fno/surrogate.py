@@ -2,15 +2,17 @@
 
 import torch
 from neuralop.models import FNO
-from plasma import CELLS, K0, MODES
+from plasma import AHEAD, CELLS, DT, K0, MODES, NU, SUBSTEPS
 
 BATCH = 2  # for each trainer
 SCALE = 3.0  # about the size of both fields
+NOISE = 0.7
 
 KX = K0 * torch.fft.fftfreq(CELLS, 1 / CELLS)[:, None]
 KY = K0 * torch.fft.rfftfreq(CELLS, 1 / CELLS)
 K2 = KX**2 + KY**2
 KEPT = (K2 > 0) & (K2 <= (K0 * MODES) ** 2)
+HALF_DAMPED = KEPT * torch.exp(-NU * K2**3 * AHEAD * SUBSTEPS * DT / 2)  # by the known viscosity
 TO_VELOCITY = 1j * torch.stack(torch.broadcast_tensors(KY, -KX)) / torch.where(KEPT, K2, torch.inf)
 
 
@@ -29,11 +31,14 @@ def advance(model, state):
     """The flow at each place depends on the vorticity everywhere, so a sample is the whole box."""
     velocity = torch.fft.irfft2(TO_VELOCITY * torch.fft.rfft2(state[:, 1:]))
     change = SCALE * model(torch.cat([state, velocity], 1) / SCALE)
-    return torch.fft.irfft2(KEPT * torch.fft.rfft2(state + change))
+    return torch.fft.irfft2(HALF_DAMPED * (HALF_DAMPED * torch.fft.rfft2(state) + torch.fft.rfft2(change)))
 
 
 def loss_of(model, now, later):
-    return torch.nn.functional.mse_loss(advance(model, now), later)
+    """Noise in the input teaches the model to damp its own errors. Without it, rollouts blow up."""
+    noise = torch.fft.irfft2(KEPT * torch.fft.rfft2(torch.randn_like(now)))
+    noisy = now + NOISE * torch.rand(len(now), 1, 1, 1) * noise
+    return torch.nn.functional.mse_loss(advance(model, noisy), later)
 
 
 def build(seed, updates):
