@@ -28,7 +28,7 @@ from surrogate import build, loss_of, network
 
 import headrace
 from benchmarks.harness.drive import ROOT
-from benchmarks.science.roles import Experiment, command, fields_of
+from benchmarks.science.roles import Experiment, command, fields_of, progress_of
 
 MPIRUN = [
     "mpirun",
@@ -50,6 +50,7 @@ LEAST_OVERLOAD = 0.9  # of what was asked for
 def train_on_the_stream(experiment: Experiment, directory: Path) -> tuple[list[int], dict]:
     """The size of each update, and the conditions that the ledger shows."""
     fields_of(directory, experiment, "w+")
+    progress_of(directory, "w+")
     with headrace.LocalRun(
         directory,
         simulation=[*MPIRUN, "-n", str(experiment.ranks), *command("rank", experiment)],
@@ -61,8 +62,9 @@ def train_on_the_stream(experiment: Experiment, directory: Path) -> tuple[list[i
         settings={"run": {"seed": experiment.seed}},
         env=ONE_THREAD | {"PYTHONPATH": str(ROOT)},
     ) as run:
-        run.wait(timeout_s=300 + 10 * experiment.updates * experiment.round_s)
-    ledger = headrace.Ledger.open(directory)
+        run.wait(timeout_s=300 + 2 * experiment.updates)
+    if not (ledger := headrace.Ledger.open(directory)).succeeded:
+        raise RuntimeError(f"The run of seed {experiment.seed} failed: its programs' errors are above.")
     totals, versions = ledger.totals(), [each for each in ledger.versions() if each.survives]
     sizes = [size for each in versions if (size := sum(part.samples for part in each.contributions))]
     is_exact = not directory.with_suffix(".inexact").exists()
@@ -117,7 +119,6 @@ def main(argv: list[str]) -> dict:
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--updates", type=int, default=1500, help="that the stream's length allows")
     parser.add_argument("--overload", type=float, default=10)
-    parser.add_argument("--round-ms", type=float, default=100, help="the least time of an update")
     parser.add_argument("--ranks", type=int, default=4)
     parser.add_argument("--rollout", type=int, default=evaluate.ROLLOUT)
     parser.add_argument("--picture", type=Path, help="where to draw the first seed's rollouts")
@@ -134,9 +135,7 @@ def main(argv: list[str]) -> dict:
         )
 
         def one(seed: int) -> tuple[dict, dict]:
-            experiment = Experiment(
-                seed, options.updates, options.overload, options.round_ms / 1e3, options.ranks
-            )
+            experiment = Experiment(seed, options.updates, options.overload, options.ranks)
             return compare(experiment, Path(scratch, f"seed-{seed}"), options.rollout, pool)
 
         scores, runs = zip(*at_once.map(one, options.seeds), strict=True)

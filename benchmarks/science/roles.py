@@ -1,4 +1,4 @@
-"""The example's ranks and trainers, each held to a pace so that the overload is known.
+"""The example's ranks and trainers, held to each other's pace so that the overload is known.
 
 The ranks also write their slabs to one file, from which offline training reads the very same fields.
 """
@@ -17,6 +17,9 @@ import headrace
 from headrace.examples.turbulence.simulate import wait_for_trainers
 
 FRESH_A_ROUND = 2  # two trainers with batches of two, of which half is replayed
+VERSION, STEP = 0, 1  # places in the file of progress
+LEAD = 3  # updates by which the simulation may be ahead
+PATIENCE_S = 1.0  # of a rank, since the trainers may be waiting for samples
 
 
 @dataclass(frozen=True)
@@ -24,18 +27,24 @@ class Experiment:
     seed: int
     updates: int
     overload: float
-    round_s: float
     ranks: int
     trainers: int = 2
 
     @property
     def windows(self) -> int:
-        return round(self.updates * FRESH_A_ROUND * self.overload)
+        return self.windows_for(self.updates)
+
+    def windows_for(self, updates: int) -> int:
+        return round(updates * FRESH_A_ROUND * self.overload)
 
 
 def fields_of(directory: Path, experiment: Experiment, mode: str) -> np.memmap:
     shape = (experiment.windows + AHEAD, 2, CELLS, CELLS)
     return np.memmap(directory.with_suffix(".fields"), np.float32, mode, shape=shape)
+
+
+def progress_of(directory: Path, mode: str) -> np.memmap:
+    return np.memmap(directory.with_suffix(".progress"), np.int64, mode, shape=(2,))
 
 
 def command(role: str, experiment: Experiment) -> list[str]:
@@ -48,36 +57,33 @@ def rank(experiment: Experiment) -> None:
 
     plasma = Plasma(experiment.seed, MPI.COMM_WORLD)
     plasma.saturate()
-    fields = fields_of(Path(os.environ["HEADRACE_RUN"]), experiment, "r+")
-    step_s = experiment.round_s * experiment.updates / experiment.windows
+    directory = Path(os.environ["HEADRACE_RUN"])
+    fields, progress = fields_of(directory, experiment, "r+"), progress_of(directory, "r+")
     with headrace.Producer() as out:
         wait_for_trainers(experiment.trainers)
-        MPI.COMM_WORLD.Barrier()
-        began = time.monotonic()
         for step, slab in enumerate(stream(out, plasma, len(fields))):
             fields[step, :, plasma.x0 : plasma.x0 + slab.shape[1]] = slab
-            time.sleep(max(0.0, began + step * step_s - time.monotonic()))
+            progress[STEP], deadline = step, time.monotonic() + PATIENCE_S
+            while step > experiment.windows_for(progress[VERSION] + LEAD) and time.monotonic() < deadline:
+                time.sleep(0.002)
 
 
 def trainer(experiment: Experiment) -> None:
     from surrogate import BATCH, build, loss_of
 
-    from headrace.examples.turbulence.train import Metronome
-
     model, optimizer, scheduler = build(experiment.seed, experiment.updates)
-    training, metronome = headrace.Trainer(model, optimizer, scheduler), Metronome(experiment.round_s)
-    fields = fields_of(Path(os.environ["HEADRACE_RUN"]), experiment, "r")
+    training, directory = headrace.Trainer(model, optimizer, scheduler), Path(os.environ["HEADRACE_RUN"])
+    fields, progress = fields_of(directory, experiment, "r"), progress_of(directory, "r+")
     for batch in training.batches(BATCH):
-        steps = np.asarray(batch.kinds["plasma"].step)
-        if not (
-            np.array_equal(batch["state"], fields[steps])
-            and np.array_equal(batch["target/state"], fields[steps + AHEAD])
-        ):
-            Path(os.environ["HEADRACE_RUN"]).with_suffix(".inexact").touch()
-        loss = loss_of(model, batch["state"], batch["target/state"])
+        loss = loss_of(model, now := batch["state"], later := batch["target/state"])
         loss.backward()
-        metronome.wait()
+        while progress[STEP] < min(experiment.windows, experiment.windows_for(training.version + 1)):
+            time.sleep(0.002)
+        steps = batch.kinds["plasma"].step
+        if not (np.array_equal(now, fields[steps]) and np.array_equal(later, fields[steps + AHEAD])):
+            directory.with_suffix(".inexact").touch()
         training.step(loss)
+        progress[VERSION] = training.version
 
 
 if __name__ == "__main__":

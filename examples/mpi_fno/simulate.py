@@ -9,13 +9,13 @@ import headrace
 
 
 def stream(out, plasma, steps):
-    """Yields each step's slab, once it has been put."""
+    """Yields each step's slab, and then puts it."""
     whole = (CELLS, CELLS)
     out.declare("plasma", domain=whole, tile=whole, axes=(-2, -1), target_after=AHEAD)
     for step in range(steps):
         plasma.step()
-        out.put(step, kind="plasma", origin=(plasma.x0, 0), state=(slab := plasma.slab()))
-        yield slab
+        yield (slab := plasma.slab())
+        out.put(step, kind="plasma", origin=(plasma.x0, 0), state=slab)
 
 
 if __name__ == "__main__":
