@@ -63,8 +63,9 @@ def train_on_the_stream(experiment: Experiment, directory: Path) -> tuple[list[i
         env=ONE_THREAD | {"PYTHONPATH": str(ROOT)},
     ) as run:
         run.wait(timeout_s=300 + 2 * experiment.updates)
-    if not (ledger := headrace.Ledger.open(directory)).succeeded:
+    if not headrace.overview(directory)["succeeded"]:
         raise RuntimeError(f"The run of seed {experiment.seed} failed: its programs' errors are above.")
+    ledger = headrace.Ledger.open(directory)
     totals, versions = ledger.totals(), [each for each in ledger.versions() if each.survives]
     sizes = [size for each in versions if (size := sum(part.samples for part in each.contributions))]
     is_exact = not directory.with_suffix(".inexact").exists()
