@@ -119,7 +119,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["attached"]:  # they share a file system, and a ring that a paused run soon fills
         mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
-    if mix["members"] or mix["fields"]:
+    if mix["members"]:
         mix["c_ranks"] = []
     return mix | {"settings": _settings(seed, mix, r), "seed": seed}
 

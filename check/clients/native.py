@@ -126,6 +126,8 @@ class Producer:
     ) -> None:
         if rules.pop("whole", False):
             rules["periodic"] = tuple(2 * flag for flag in rules["periodic"])  # HEADRACE_WHOLE
+        if isinstance(halo := rules.get("halo"), int):
+            rules["halo"] = (halo,) * len(rules["tile"])
         declaration = Declaration(
             edge=rules.pop("edge", None) == "repeat",
             mesh_axes=len(rules.get("tile", ())),
