@@ -71,17 +71,43 @@ def test_a_rank_that_never_comes_is_waited_for_with_half_of_a_ring(ring):
     assert nodes.totals()["waiting"] <= nodes.patience_s + 3
 
 
-@pytest.mark.parametrize("end", ["finished", "stopped"])
+@pytest.mark.parametrize("end", ["failed", "stopped", "finished, and stopped"])
 def test_the_wait_ends_with_the_stream(end):
     nodes = Nodes(1, with_ranks(2))
     rank = nodes.rank(0, 0, **whole(64))
     put_a_half(nodes, rank, range(10))
-    if end == "finished":
-        rank.close("finished")
-    else:
+    if end != "stopped":
+        rank.close("aborted" if end == "failed" else "finished")
+    if end != "failed":
         nodes.phase = Phase.DRAINING
     nodes.run(2 * nodes.patience_s)
     assert nodes.feeders[0].spanning.is_drained and set(nodes.totals()) == {"piece_missing"}
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_rank_whose_first_box_comes_long_after_the_others_have_finished_costs_nothing(nodes):
+    play = Play(Case(whole(32, 32), (2, 1), ranks=2, nodes=nodes), with_ranks(2))
+    for rank in range(2):
+        for step in range(20):
+            play.put(step, [rank])
+            play.nodes.run(0.1)
+        play.ranks[rank].close("finished")
+        play.nodes.run(10 * play.nodes.patience_s)
+    assert play.finish() == {"sent": 20} and play.nodes.sentences == []
+
+
+@pytest.mark.parametrize(("name", "most"), [("ROOM_BYTES", 1), ("MOST_WAITING", 1)])
+def test_ranks_that_have_finished_do_not_wait_in_the_way_of_a_later_start(name, most, monkeypatch):
+    monkeypatch.setattr(f"headrace.feeder.spanning.{name}", most)
+    nodes = Nodes(1, with_ranks(2))
+    for start, steps in (1, range(4)), (2, range(10, 14)):
+        put_a_half(nodes, rank := nodes.rank(0, 0, start=start, **whole(64)), steps)
+        rank.close("finished")
+    nodes.run(10 * nodes.patience_s)
+    assert {(step < 10, *fates) for step, fates in nodes.fates().items()} == {
+        (True, "piece_missing"),
+        (False, "waiting"),
+    }
 
 
 def test_a_history_does_not_begin_again_under_a_new_leader():

@@ -8,7 +8,7 @@ rank had no slot to record a box.
 
 A rank is known only from its first put. So a history is *beginning*, and no step counts as left, until a step
 is complete or every declared rank is known. That wait also ends once a lender has no more room for it, or the
-known ranks have all ended, or the run stops.
+run stops. If the known ranks have all ended, it goes on only if they finished, and more ranks are declared.
 
 Cells alone would miss a gap that hides behind an overlap. So each box has a *signature*, and those of a
 region's parts add up to the region's only if they cover each of its cells once.
@@ -22,10 +22,11 @@ from functools import lru_cache
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from headrace.core.columns import Indices
+from headrace.core.columns import Array, Indices
 from headrace.core.messages.pieces import UNKNOWN, Box, BoxHistory, Lending, LendingMark, StepBoxes
 
 WRAP = 1 << 64  # signatures are sums modulo this
+MOST_TABLED = 1 << 10  # weights along one axis
 MOST_NAMED = 4  # ranks, in a sentence
 LONGEST_SENTENCE = 1024
 
@@ -35,6 +36,24 @@ def signature(origin: Sequence[int], sizes: Sequence[int]) -> int:
     for axis, (at, size) in enumerate(zip(origin, sizes, strict=True)):
         product *= _weight(axis, at + size) - _weight(axis, at)
     return product % WRAP
+
+
+def signatures(origins: Indices, sizes: Indices) -> Array:
+    """Of many boxes within a tile. Both have a row for each axis."""
+    products = np.ones(origins.shape[1], np.uint64)
+    for axis, (at, stop) in enumerate(zip(origins, origins + sizes, strict=True)):
+        if (last := int(stop.max())) < MOST_TABLED:
+            weights = _weights(axis, 1 << last.bit_length())
+            products *= weights.take(stop) - weights.take(at)
+        else:  # such tiles are few
+            ends = zip(at.tolist(), stop.tolist(), strict=True)
+            products *= np.array([(_weight(axis, b) - _weight(axis, a)) % WRAP for a, b in ends], np.uint64)
+    return products
+
+
+@lru_cache(maxsize=64)
+def _weights(axis: int, count: int) -> Array:
+    return np.array([_weight(axis, at) for at in range(count)], np.uint64)
 
 
 @lru_cache(maxsize=1 << 12)

@@ -9,18 +9,18 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from headrace.core.bounds import LEAST_CHANCE
-from headrace.core.census import signature, step_of_kind
+from headrace.core.census import signature, signatures, step_of_kind
 from headrace.core.columns import Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box, LentBox
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
-from headrace.feeder.joiner import TileJoiner, TilePatch
+from headrace.feeder.joiner import JoinedState, LocalBox, TileJoiner, TilePatch
 from headrace.feeder.loans import Loans
-from headrace.feeder.pieces import TilePiece, pieces_of, shape_of, touching
+from headrace.feeder.pieces import TilePiece, parts_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
 
 FIRST_PAUSE_S = 0.01
-TILE_BYTES = 24  # for each step: its missing cells, its signature and its row in a piece
+WORDS_A_TILE = 5  # in each step: its missing cells, its signature, and a part, which has three more an axis
 
 
 class PutAssembly:
@@ -41,6 +41,7 @@ class PutAssembly:
         self.corners: Indices = np.empty((0, cut.axes), np.int64)  # a row for each tile, once it has begun
         self._seen_puts = -1  # of its steps, on this node
         self._have: set[tuple[int, Box]] = set()  # with their steps
+        self._boxes: dict[int, list[LocalBox]] = {step: [] for step in self.steps}
         self._patches: dict[int, list[TilePatch]] = {step: [] for step in self.steps}
         self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
         self._cover = 1.0  # the least of the first step's boxes
@@ -64,7 +65,8 @@ class PutAssembly:
         """For the cells that it still lacks, for joining one sample, and for keeping track of its tiles."""
         cells = max(0, self._missing_cells) + len(self.steps) * math.prod(self._cut.padded_tile)
         cells_bytes = cells * self.first.recipe.cell_bytes // self._cut.cube_cells
-        return cells_bytes + self.corners.nbytes + TILE_BYTES * len(self.corners) * len(self.steps)
+        tile_bytes = 8 * (WORDS_A_TILE + 3 * self._cut.axes)
+        return cells_bytes + self.corners.nbytes + tile_bytes * len(self.corners) * len(self.steps)
 
     def take_local(self) -> bool:
         """Takes what the node's own ranks have put. Returns whether anything was new."""
@@ -87,17 +89,22 @@ class PutAssembly:
         return sorted(map(tuple, boxes.tolist()), key=self.box.__ne__)
 
     def _take_box(self, step: int, box: Box, rows: Indices) -> None:
-        found = pieces_of(self.first.recipe, box, self.corners.take(rows, 0))
-        loan, pieces = self.loans.find(step, box), [each._replace(rows=rows[each.rows]) for each in found]
-        if not (loan and pieces):
+        parts = parts_of(self.first.recipe, box, self.corners.take(rows, 0))
+        if not ((loan := self.loans.find(step, box)) and len(parts.rows)):
             self._have.add((step, box))
         elif isinstance(loan.arrays, Reason):
             self.refusal = loan.arrays
         elif loan.copy:
             self.first.add_target(loan.copy)
-            scalars = b"".join(each.tobytes() for each in loan.arrays.scalars)
-            patches = [TilePatch(piece, box, loan.copy.recipe, loan.arrays) for piece in pieces]
-            self.add(LentBox(step, box, scalars, loan.cover, []), patches)
+            self._have.add((step, box))
+            self._note_box(
+                LentBox(step, box, b"".join(s.tobytes() for s in loan.arrays.scalars), loan.cover, [])
+            )
+            parts = parts._replace(rows=rows.take(parts.rows))
+            self._boxes[step].append(LocalBox(loan.copy.recipe, loan.arrays, parts))
+            np.subtract.at(self._missing[step], parts.rows, cells := parts.extent.prod(0))
+            np.subtract.at(self._signatures[step], parts.rows, signatures(parts.at, parts.extent))
+            self._count(step, int(cells.sum()))
 
     def unfinished_rows(self) -> Indices:
         return np.flatnonzero(np.any(list(self._missing.values()), axis=0))
@@ -134,7 +141,7 @@ class PutAssembly:
         for packed, where, extent in ((piece.rows, piece.at, piece.extent) for piece in lent.pieces):
             if any(a + n > most for a, n, most in zip(where, extent, cut.padded_tile, strict=True)):
                 raise ValueError("a piece leaves its tile")
-            patch = TilePatch(TilePiece(rows.take(np.frombuffer(packed, "<i8")), where, extent), lent.box)
+            patch = TilePatch(TilePiece(rows.take(np.frombuffer(packed, "<i8")), where, extent))
             for field in self.first.recipe.fields:
                 shape = len(patch.piece.rows), *shape_of(cut, field, extent)
                 patch.sent.append(as_raw(np.ndarray(shape, field.dtype, payload, at)))
@@ -144,25 +151,33 @@ class PutAssembly:
 
     def add(self, lent: LentBox, patches: list[TilePatch]) -> bool:
         """All of one box's pieces. Returns whether it is new."""
-        step, rank = lent.step, lent.box[0]
-        if (step, lent.box) in self._have or self.refusal:
+        if (lent.step, lent.box) in self._have or self.refusal:
             return False
-        self._have.add((step, lent.box))
+        self._have.add((step := lent.step, lent.box))
         if not patches:
             return True
+        self._note_box(lent)
+        self._patches[step] += patches
+        cells = 0
+        for rows, at, extent in (patch.piece for patch in patches):
+            self._missing[step][rows] -= math.prod(extent)
+            self._signatures[step][rows] -= np.uint64(signature(at, extent))
+            cells += len(rows) * math.prod(extent)
+        self._count(step, cells)
+        return True
+
+    def _note_box(self, lent: LentBox) -> None:
+        step, rank = lent.step, lent.box[0]
         if (first := self._scalars.setdefault(step, (lent.scalars, rank)))[0] != lent.scalars:
             self._refuse_scalars(step, first, (lent.scalars, rank))
         if step == self.steps[0]:
             self._cover = min(self._cover, lent.cover)
-        self._patches[step] += patches
-        missing, signatures = self._missing[step], self._signatures[step]
-        for rows, at, extent, _ in (patch.piece for patch in patches):
-            missing[rows] -= math.prod(extent)
-            signatures[rows] -= np.uint64(signature(at, extent))
-            self._missing_cells -= len(rows) * math.prod(extent)
-        if missing.min() < 0 or (self.is_covered and any(each.any() for each in self._signatures.values())):
+
+    def _count(self, step: int, cells: int) -> None:
+        self._missing_cells -= cells
+        is_misfit = self.is_covered and any(each.any() for each in self._signatures.values())
+        if is_misfit or self._missing[step].min() < 0:
             self.refusal = Reason.BOXES_DIFFER  # the census says where
-        return True
 
     def _refuse_scalars(self, step: int, one: tuple[bytes, int], other: tuple[bytes, int]) -> None:
         scalars = self.first.recipe.scalars
@@ -180,10 +195,9 @@ class PutAssembly:
             self.refusal = Reason.PIECE_DROPPED
             return
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
-        patches, scalars = list(self._patches.values()), [self._scalars[step][0] for step in self.steps]
-        self.held.cut_with(
-            TileJoiner(self.first.recipe, self.held.priorities.start, self.corners, patches, scalars)
-        )
+        recipe, scalars = self.first.recipe, [self._scalars[step][0] for step in self.steps]
+        states = [JoinedState(recipe, self._boxes[step], self._patches[step]) for step in self.steps]
+        self.held.cut_with(TileJoiner(recipe, self.held.priorities.start, self.corners, states, scalars))
 
     def forget_pieces(self) -> None:
-        self._patches, self._missing, self._signatures, self._have = {}, {}, {}, set()
+        self._boxes, self._patches, self._missing, self._signatures, self._have = {}, {}, {}, {}, set()

@@ -36,7 +36,7 @@ class Backlog:
         self._block_samples: dict[HeldPut, int] = {}
         self._unfinished: HeldPut | None = None  # it goes first, so that only one block is ever half cut
         self._copies: list[OutgoingBlock] = []  # cut ahead of their turn: see `copy_out`
-        self._copies_load = 0
+        self.copies_load = 0
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
@@ -78,7 +78,7 @@ class Backlog:
         return copied + sum(put.unsent_bytes for put in self._puts if put.put_at < time)
 
     def load_in(self, ring: RingReader) -> int:
-        return sum(_load(put) for put in self._puts if put.reader is ring)
+        return sum(_load(put) for put in self._puts if put.reader is ring and put.is_in_ring)
 
     def drop(self, reason: Reason, put_before: float = float("inf"), ring: RingReader | None = None) -> None:
         """All the unsent samples, or only those that are so old, or only those in one ring."""
@@ -89,7 +89,7 @@ class Backlog:
                 copy.put.drop_block(copy, reason)
             else:
                 self._copies.append(copy)
-        for put in self._take_out(put_before, ring):
+        for put in self._take_out(lambda put: put.put_at < put_before and ring in (None, put.reader)):
             put.drop_unsent(reason)
 
     def copy_out(self, put_before: float, ring: RingReader, most_bytes: float, trainers: int) -> int:
@@ -98,8 +98,8 @@ class Backlog:
         Puts that would take all such blocks over `most_bytes` are dropped. Returns their number of samples.
         """
         dropped = 0
-        for put in self._take_out(put_before, ring):
-            if self._copies_load + _load(put) > most_bytes:
+        for put in self._take_out(lambda p: p.put_at < put_before and p.reader is ring and p.is_in_ring):
+            if self.copies_load + _load(put) > most_bytes:
                 dropped += put.unsent
                 put.drop_unsent(Reason.LAGGED)
             while put.unsent:
@@ -110,8 +110,8 @@ class Backlog:
                     self._count_copy(copy, +1)
         return dropped
 
-    def _take_out(self, put_before: float, ring: RingReader | None) -> list[HeldPut]:
-        taken = dict.fromkeys(p for p in self._puts if p.put_at < put_before and ring in (None, p.reader))
+    def _take_out(self, is_taken: Callable[[HeldPut], bool]) -> list[HeldPut]:
+        taken = dict.fromkeys(filter(is_taken, self._puts))
         if taken:
             self._puts = deque(put for put in self._puts if put not in taken)
         if self._unfinished in taken:
@@ -123,7 +123,7 @@ class Backlog:
 
     def _count_copy(self, copy: OutgoingBlock, sign: int) -> None:
         load = sign * (copy.nbytes + len(copy.span))
-        self._copies_load += load
+        self.copies_load += load
         self.load += load
 
 

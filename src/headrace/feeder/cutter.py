@@ -63,6 +63,10 @@ class Arrays:
             raise ValueError("a scalar leaves its chunk")
         self.scalars = [data[start:end] for start, end in pairwise(ends)]
 
+    def move_to(self, copy: "Arrays") -> None:
+        """Whoever keeps a view of `fields` must look whether that is still the same list."""
+        self.fields, self.ids, self.scalars = copy.fields, copy.ids, copy.scalars
+
 
 class Cutter:
     """Stands in for a chunk's `Columns`."""

@@ -147,12 +147,17 @@ class Feeder:
         up to `copies_bytes` in all, and drops the rest. It keeps those that are on a link in any case.
         """
         source.stop_awaiting_news()
-        if self.load_in(source) > fair_load:
+        dropped, ring = 0, source.reader
+        if is_over := self.load_in(source) > fair_load:
             source.lagged_to = max(source.lagged_to, put_before)
             trainers = reach(self._news.trainers, self._news.feeders) if self._news else 1
-            self.spanning.drop(Reason.LAGGED, source.reader, put_before)
-            if self._backlog.copy_out(put_before, source.reader, copies_bytes, trainers):
-                self._log_lag(source.reader, put_before, copies_bytes)
+            dropped = self._backlog.copy_out(
+                put_before, ring, copies_bytes - self.spanning.moved_bytes, trainers
+            )
+        # Even with no load, since a box may be on loan to other nodes.
+        self.spanning.move_out(ring, put_before, copies_bytes - self._backlog.copies_load)
+        if is_over and self.spanning.drop(Reason.LAGGED, ring, put_before) + dropped:
+            self._log_lag(ring, put_before, copies_bytes)
         self._sender.unpin(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
             source.pass_over()

@@ -83,6 +83,7 @@ class HeldPut:
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
         self._all_taken = True
+        self.is_in_ring = True  # see `leave_ring`
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
         event_buffer.counts["holding"] += self.kept
 
@@ -94,6 +95,12 @@ class HeldPut:
     def cut_with(self, cutter: Cutter | TileJoiner) -> None:
         """For a whole put, which has one chunk."""
         self._chunks[0].columns = cutter
+
+    def leave_ring(self) -> None:
+        """For a whole put, before its chunk is given back. To an heir, all of it has then been sent."""
+        self.is_in_ring = False
+        for chunk in self._chunks:
+            self.reader.mark_sent(chunk.slot, chunk.entry.hi, self._event_buffer.writer)
 
     @property
     def in_mid_cut(self) -> bool:
@@ -176,7 +183,8 @@ class HeldPut:
     def _advance(self, count: int) -> Span:
         chunk = self._chunks[0]
         span, bytes_before = Span(self.put, chunk.sent, chunk.sent + count), chunk.unsent_bytes
-        self.reader.mark_sent(chunk.slot, span.hi, self._event_buffer.writer)
+        if self.is_in_ring:  # or else the slot may be another chunk's
+            self.reader.mark_sent(chunk.slot, span.hi, self._event_buffer.writer)
         chunk.sent = span.hi
         self.unsent -= count
         self.unsent_bytes -= bytes_before - chunk.unsent_bytes

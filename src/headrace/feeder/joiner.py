@@ -1,57 +1,107 @@
 """Pastes pieces together into the columns of a block, as the block is sent.
 
-Most of a small tile lies in one box. So all of a block's tiles are read from that box in one call, as if
-it had no neighbours, and only the seams are then patched.
+What lies in boxes on this node is read straight into its place, by one native call for each field. So each
+cell is copied once, as in plain cutting. Pieces that were borrowed, or are coarsened, cost a few calls each.
 """
 
 import math
 from collections.abc import Generator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from headrace.core.columns import Array, Bytes, Indices, as_raw
-from headrace.core.messages.pieces import Box
-from headrace.feeder.cutter import LARGE_BYTES, Arrays
-from headrace.feeder.pieces import PieceReader, TilePiece, shape_of
+from headrace.core.native.tiles import TileReader, can_paste, paste
+from headrace.feeder.cutter import Arrays
+from headrace.feeder.pieces import TileParts, TilePiece, box_readers, pieces_of, read_piece, shape_of
 from headrace.feeder.slabs import SLAB_BYTES, interleave, resident
 from headrace.ring.declaration import Recipe
 
-LEAST_MAIN_SHARE = 0.4  # of the tiles' cells, for a box to be read first
 PASTES_AT_ONCE = 256
+
+
+class LocalBox(NamedTuple):
+    """A box on this node, and what it has of a put's tiles."""
+
+    recipe: Recipe  # its own, whose ghosts may differ
+    arrays: Arrays
+    parts: TileParts
 
 
 @dataclass(slots=True)
 class TilePatch:
-    """A piece, and where its cells are: in a box on this node, or in arrays that a lender sent."""
+    """A piece, and where its cells are: in arrays that a lender sent, or in a box on this node."""
 
     piece: TilePiece
-    box: Box
-    recipe: Recipe | None = None  # the box's own, whose ghosts may differ
-    arrays: Arrays | None = None
     sent: list[Array] = field(default_factory=list)  # by field
-    reader: PieceReader | None = None
+    local: tuple[LocalBox, Indices] | None = None  # with its parts' corners
+    readers: tuple[object, list[TileReader]] = (None, [])  # after the box's fields: see `Arrays.move_to`
     places: list[tuple[slice, ...]] = field(default_factory=list)  # by field: where it goes in a tile
 
-    def take(self, corners: Indices, first: int, stop: int) -> list[Array]:
+    def take(self, first: int, stop: int) -> list[Array]:
         """A range of the piece's rows."""
-        if self.recipe is None or self.arrays is None:
+        if self.local is None:
             return [cells[first:stop] for cells in self.sent]
-        self.reader = self.reader or PieceReader(self.recipe, self.arrays, self.box, self.piece)
-        return self.reader.take(corners.take(self.piece.rows[first:stop], 0))
+        (recipe, arrays, _), corners = self.local
+        if self.readers[0] is not arrays.fields:
+            self.readers = arrays.fields, box_readers(recipe, arrays, self.piece.extent)
+        return read_piece(recipe, self.readers[1], corners[first:stop])
+
+
+class PastedBoxes:
+    """The parts of some boxes on this node, in the order of the tiles."""
+
+    def __init__(self, recipe: Recipe, boxes: list[LocalBox]) -> None:
+        self._boxes = [(box.recipe, box.arrays) for box in boxes]
+        rows, at, extent, corners = map(np.hstack, zip(*(box.parts for box in boxes), strict=True))
+        numbers = np.arange(len(boxes)).repeat([len(box.parts.rows) for box in boxes])
+        order = rows.argsort(kind="stable")
+        self._rows, self._parts = (
+            rows[order],
+            np.vstack([rows, numbers, at, extent, corners]).T.take(order, 0),
+        )
+        self._is_large = math.prod(recipe.cut.padded_tile) * recipe.cell_bytes > SLAB_BYTES
+        self._fields: list[object] = [None] * len(boxes)  # that the sources are of: see `Arrays.move_to`
+        self._sources: list[list[Any]] = [[None] * len(boxes) for _ in recipe.fields]
+
+    def paste(self, lo: int, hi: int, tiles: list[Array]) -> Generator[None, None, None]:
+        start, stop = self._rows.searchsorted((lo, hi)).tolist()
+        for first in range(start, stop) if self._is_large else (start,):
+            parts = self._parts[first : first + 1 if self._is_large else stop]
+            for number in parts[:, 1].tolist() if len(parts) < len(self._boxes) else range(len(self._boxes)):
+                if self._boxes[number][1].fields is not self._fields[number]:
+                    self._find_sources(number)
+            for sources, into in zip(self._sources, tiles, strict=True):
+                paste(sources, parts, into, lo)
+            if self._is_large:
+                yield
+
+    def _find_sources(self, number: int) -> None:
+        recipe, arrays = self._boxes[number]
+        self._fields[number] = arrays.fields
+        for sources, reader in zip(
+            self._sources, box_readers(recipe, arrays, recipe.cut.padded_tile), strict=True
+        ):
+            sources[number] = reader.source
 
 
 class JoinedState:
     """One step of a put's tiles."""
 
-    def __init__(self, recipe: Recipe, corners: Indices, patches: list[TilePatch]) -> None:
-        self._recipe, self._corners, cut = recipe, corners, recipe.cut
-        self._main: PieceReader | None = None
-        if math.prod(cut.padded_tile) * recipe.cell_bytes <= LARGE_BYTES and cut.coarsen == 1:
-            patches = self._choose_main(patches)
-        self._patches = patches
+    def __init__(self, recipe: Recipe, boxes: list[LocalBox], patches: list[TilePatch]) -> None:
+        self._recipe, cut = recipe, recipe.cut
+        self._forms = [
+            (shape_of(cut, each, cut.padded_tile), as_raw(np.empty(0, each.dtype)).dtype)
+            for each in recipe.fields
+        ]
+        self._pasted = PastedBoxes(recipe, boxes) if boxes and cut.coarsen == 1 and can_paste() else None
+        self._patches = patches = patches + [
+            TilePatch(piece, local=(box, corners))
+            for box in (() if self._pasted else boxes)
+            for piece, corners in pieces_of(box.recipe, box.parts)
+        ]
         # Each row of each patch, in the order of the tiles, so that a block looks only at its own.
         rows = np.concatenate([np.empty(0, np.int64), *(patch.piece.rows for patch in patches)])
         counts, order = np.array([len(patch.piece.rows) for patch in patches], int), rows.argsort()
@@ -59,50 +109,34 @@ class JoinedState:
         self._numbers = np.repeat(np.arange(len(patches)), counts)[order]
         self._within = order - (counts.cumsum() - counts)[self._numbers]
 
-    def _choose_main(self, patches: list[TilePatch]) -> list[TilePatch]:
-        """Returns the patches that are left."""
-        cut, cells = self._recipe.cut, dict[Box, int]()
-        for patch in patches:
-            if patch.arrays and not any(patch.piece.shift):
-                more = len(patch.piece.rows) * math.prod(patch.piece.extent)
-                cells[patch.box] = cells.get(patch.box, 0) + more
-        box = max(cells, key=cells.__getitem__, default=())
-        if cells.get(box, 0) < LEAST_MAIN_SHARE * len(self._corners) * math.prod(cut.padded_tile):
-            return patches
-        main, zeros = next(patch for patch in patches if patch.box == box), (0,) * cut.axes
-        assert main.recipe and main.arrays
-        whole = TilePiece(main.piece.rows, zeros, cut.padded_tile, zeros)
-        self._main = PieceReader(main.recipe, main.arrays, box, whole)
-        return [patch for patch in patches if patch.box != box or any(patch.piece.shift)]
-
     def cut(self, lo: int, hi: int) -> Generator[None, None, list[Array]]:
         """For each field, these tiles."""
-        cut, tiles = self._recipe.cut, []
-        if self._main:
-            tiles = self._main.take(self._corners[lo:hi])
-        for each in () if self._main else self._recipe.fields:
-            shape, dtype = (
-                (hi - lo, *shape_of(cut, each, cut.padded_tile)),
-                as_raw(np.empty(0, each.dtype)).dtype,
-            )
+        tiles = []
+        for of_one, dtype in self._forms:
+            shape = hi - lo, *of_one
             is_large = math.prod(shape) * dtype.itemsize > SLAB_BYTES
             tiles.append((yield from resident(shape, dtype)) if is_large else np.empty(shape, dtype))
+        if self._pasted:
+            yield from self._pasted.paste(lo, hi, tiles)
+        if self._patches:
+            yield from self._patch(lo, hi, tiles)
+        return tiles
+
+    def _patch(self, lo: int, hi: int, tiles: list[Array]) -> Generator[None, None, None]:
+        cut, work_bytes = self._recipe.cut, 0
         start, stop = self._rows.searchsorted((lo, hi)).tolist()
         numbers, within = self._numbers[start:stop].tolist(), self._within[start:stop].tolist()
         firsts = dict(zip(numbers[::-1], within[::-1], strict=True))
-        work_bytes = 0
         for number, last in dict(zip(numbers, within, strict=True)).items():
             patch, first = self._patches[number], firsts[number]
             rows: Any = patch.piece.rows[slice(first, last + 1) if last > first else first] - lo
             patch.places = patch.places or self._places(patch.piece)
-            taken = patch.take(self._corners, first, last + 1)
-            for into, place, cells in zip(tiles, patch.places, taken, strict=True):
+            for into, place, cells in zip(tiles, patch.places, patch.take(first, last + 1), strict=True):
                 into[(rows, *place)] = cells
                 work_bytes += cells.nbytes * cut.coarsen**cut.axes + SLAB_BYTES // PASTES_AT_ONCE
             if work_bytes > SLAB_BYTES:
                 work_bytes = 0
                 yield
-        return tiles
 
     def _places(self, piece: TilePiece) -> list[tuple[slice, ...]]:
         cut, unit = self._recipe.cut, self._recipe.cut.coarsen
@@ -118,12 +152,11 @@ class TileJoiner:
         recipe: Recipe,
         first: int,
         corners: Indices,
-        patches: list[list[TilePatch]],
+        states: list[JoinedState],
         scalars: list[bytes],
     ) -> None:
-        """`patches` and `scalars` are by step."""
-        self._first, self._corners = first, corners
-        self._states = [JoinedState(recipe, corners, of_step) for of_step in patches]
+        """`states` and `scalars` are by step."""
+        self._first, self._corners, self._states = first, corners, states
         ends = list(accumulate((scalar.item_bytes for scalar in recipe.scalars), initial=0))
         self._scalars = [
             np.frombuffer(b"".join(of_step[start:end] for of_step in steps), np.uint8)

@@ -16,7 +16,7 @@ from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPiec
 from headrace.core.messages.pieces import BoxHistory, LentBox, LentPiece
 from headrace.core.stored.records import Reason
 from headrace.feeder.loans import Loans
-from headrace.feeder.pieces import PieceReader, pieces_of
+from headrace.feeder.pieces import box_readers, parts_of, pieces_of, read_piece
 
 LENDER_LINKS = 16
 PAGE_BYTES = 2 << 20  # of the boxes' own cells. A page ends with the piece that takes it past this.
@@ -71,7 +71,7 @@ def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
             continue
         recipe, scalars = loan.copy.recipe, b"".join(each.tobytes() for each in loan.arrays.scalars)
         boxes.append(LentBox(step, box, scalars, loan.cover, []))
-        for piece in pieces_of(recipe, box, corners):
+        for piece, its_corners in pieces_of(recipe, parts_of(recipe, box, corners)):
             if work_bytes > PAGE_BYTES:
                 yield LentPieces(checksum(*parts), boxes, False), parts
                 boxes, parts, work_bytes = [LentBox(step, box, scalars, loan.cover, [])], [], 0
@@ -79,7 +79,7 @@ def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
                 yield LentPieces(checksum(), [], True, arrays), []
                 return
             boxes[-1].pieces.append(LentPiece(piece.rows.astype("<i8").tobytes(), piece.at, piece.extent))
-            for cells in PieceReader(recipe, arrays, box, piece).take(corners[piece.rows]):
+            for cells in read_piece(recipe, box_readers(recipe, arrays, piece.extent), its_corners):
                 parts.append(cells.reshape(-1).view(np.uint8))
                 work_bytes += cells.nbytes * recipe.cut.coarsen**recipe.cut.axes + PIECE_BYTES
         boxes[-1].is_last = True

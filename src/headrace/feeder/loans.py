@@ -6,7 +6,7 @@ feeder that inherits the ring lends it again.
 
 import math
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
 
@@ -49,6 +49,8 @@ class Holder:
     is_running: bool = True  # its rank, which may have gone on to another history
     loans: deque[BoxLoan] = field(default_factory=deque)  # the oldest first
     nbytes: int = 0  # of those
+    moved: deque[BoxLoan] = field(default_factory=deque)  # earlier ones, copied out of the ring
+    moved_bytes: int = 0
     tallied: deque[range] = field(default_factory=lambda: deque(maxlen=MOST_TALLIES))  # steps with no slot
 
 
@@ -78,6 +80,7 @@ class Loans:
         self.mark = LendingMark(history)
         self.census = Census(history)  # for as long as the leader keeps none
         self.listed_at = now  # when it last did, by the clock of spanning.py
+        self.is_in_the_way = False  # of later starts or members, so it waits no more once its ranks are gone
         self._steps: dict[int, LentStep] = {}
         self._freed_below = 0
         self._last_layouts: deque[bytes] = deque(maxlen=2)  # of the steps that were freed last
@@ -94,6 +97,14 @@ class Loans:
     @property
     def has_ended(self) -> bool:
         return all(holder.has_left for holder in self.holders.values())
+
+    @property
+    def may_lack_a_late_rank(self) -> bool:
+        """All that have put here have finished, and the member has more."""
+        holders = self.holders.values()
+        is_short = len({holder.ring.rank for holder in holders}) < self._declared_ranks
+        is_done = all(holder.has_finished and not holder.is_running for holder in holders)
+        return is_short and is_done and self.mark.is_beginning
 
     def add(self, ring: RingReader, loan: BoxLoan, box: Box | None, cells: int) -> None:
         if (holder := self.holders.get(ring)) is None:
@@ -140,8 +151,22 @@ class Loans:
         for holder in self.holders.values():
             while holder.loans and holder.loans[0].step < below:
                 _give_back(holder, holder.loans.popleft())
+            while holder.moved and holder.moved[0].step < below:
+                _give_back(holder, holder.moved.popleft())
+
+    def move_out(self, ring: RingReader, put_before: float, most_bytes: float) -> Iterator[WholeCopy]:
+        """The oldest boxes in a ring, as far as they fit. The caller must have each leave it."""
+        holder = self.holders.get(ring)
+        while holder and holder.loans and (copy := holder.loans[0].copy) and copy.put_at < put_before:
+            if (most_bytes := most_bytes - len(copy.data)) < 0:
+                return
+            holder.moved.append(loan := holder.loans.popleft())
+            holder.nbytes -= loan.nbytes
+            holder.moved_bytes += len(copy.data)
+            yield copy
 
     def give_back(self, ring: RingReader, put_before: float) -> None:
+        """Of the boxes that are in that ring."""
         if holder := self.holders.get(ring):
             while holder.loans and (copy := holder.loans[0].copy) and copy.put_at < put_before:
                 _give_back(holder, holder.loans.popleft())
@@ -179,7 +204,8 @@ class Loans:
         ]
         reached = END if is_stopped else reached
         can_wait = self.mark.is_beginning and has_room and not tallied and len(steps) <= MOST_STEPS // 2
-        is_running = not is_stopped and any(holder.is_running for holder in holders)
+        is_running = any(holder.is_running for holder in holders)
+        is_running = not is_stopped and (is_running or (self.may_lack_a_late_rank and not self.is_in_the_way))
         return Lending(
             self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from, tallied,
             len({holder.ring.rank for holder in holders}), self._declared_ranks, can_wait, is_running,
@@ -187,7 +213,11 @@ class Loans:
 
 
 def _give_back(holder: Holder, loan: BoxLoan) -> None:
-    copy, loan.copy, holder.nbytes = loan.copy, None, holder.nbytes - loan.nbytes
+    copy, loan.copy = loan.copy, None
+    if copy and not copy.is_in_ring:
+        holder.moved_bytes -= len(copy.data)
+    else:
+        holder.nbytes -= loan.nbytes
     if isinstance(loan.arrays, Arrays):
         loan.arrays = Reason.PIECE_DROPPED
     if copy:

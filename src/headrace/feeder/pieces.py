@@ -1,12 +1,13 @@
 """The geometry of samples that span ranks: which parts of which tiles a box has, and reading those.
 
-Tiles lie on a lattice, so a box cuts them in only a few ways, however many there are. Each way is a *piece*,
-and costs a few calls. A large piece is split into slabs, so that a feeder is never silent for long.
+A *part* is what one box has of one tile, and NumPy finds all of a box's at once. Tiles lie on a lattice, so a
+box cuts them in only a few ways. The parts of one way are a *piece*, which travels as one array. A large part
+is split into slabs, so that a feeder is never silent for long.
 """
 
 import math
 from collections.abc import Iterator, Sequence
-from itertools import product
+from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
@@ -26,7 +27,15 @@ class TilePiece(NamedTuple):
     rows: Indices  # which tiles, ascending
     at: tuple[int, ...]  # within a tile and its halo
     extent: tuple[int, ...]
-    shift: tuple[int, ...] = ()  # by which the box was moved to get there, round the periodic axes
+
+
+class TileParts(NamedTuple):
+    """What one box has of some tiles. Each array has a column for each part; the last three, a row an axis."""
+
+    rows: Indices  # which tile
+    at: Indices  # as in TilePiece
+    extent: Indices
+    corners: Indices  # for the box's readers: see `box_readers`
 
 
 def touching(cut: Cut, boxes: Indices, first: Indices, lengths: Sequence[int]) -> Array:
@@ -41,59 +50,61 @@ def touching(cut: Cut, boxes: Indices, first: Indices, lengths: Sequence[int]) -
     return found
 
 
-def pieces_of(recipe: Recipe, box: Box, corners: Indices) -> Iterator[TilePiece]:
+def parts_of(recipe: Recipe, box: Box, corners: Indices) -> TileParts:
     """Each has at most a slab of the box."""
-    cut, most_cells = recipe.cut, max(1, SLAB_BYTES // recipe.cell_bytes)
-    ways = [_ways(cut, box, axis, corners[:, axis].copy()) for axis in range(cut.axes)]
-    for rows, chosen in _combined(ways, np.arange(len(corners)), ()) if all(ways) else ():
-        at, extent, shift = zip(*chosen, strict=True)
-        for slab_at, slab in _slabs(at, extent, cut.coarsen, most_cells):
-            each = max(1, most_cells // math.prod(slab))
-            for first in range(0, len(rows), each):
-                yield TilePiece(rows[first : first + each], slab_at, slab, shift)
+    cut, (origin, sizes) = recipe.cut, split(box)
+    rows, firsts = np.arange(len(corners)), corners.T - np.array(cut.halo)[:, None]
+    spans = []
+    for axis, (lo, size, whole, halo, length) in enumerate(
+        zip(origin, sizes, cut.domain, cut.halo, cut.padded_tile, strict=True)
+    ):
+        start, stop = 0, size  # counted from the box's origin, as `firsts` now come to be
+        if not cut.periodic[axis]:  # a box at a wall stands for the cells beyond it too
+            start, stop = -halo * (lo == 0), size + halo * (lo + size == whole)
+        spans.append((start, stop))
+        shifts = (lo, lo - whole, lo + whole) if cut.periodic[axis] and halo else (lo,)
+        ahead = firsts[axis] - np.array(shifts)[:, None]
+        found = np.flatnonzero((ahead < stop) & (ahead > start - length))
+        kept = found % max(1, len(rows)) if len(shifts) > 1 else found
+        rows, firsts = rows.take(kept), firsts.take(kept, 1)
+        firsts[axis] = ahead.take(found)
+    (starts, stops), lengths = np.array(spans).T[..., None], np.array(cut.padded_tile)[:, None]
+    at = np.maximum(0, starts - firsts)
+    parts = TileParts(rows, at, np.minimum(lengths, stops - firsts) - at, firsts + at + lengths)
+    most_cells = max(1, SLAB_BYTES // recipe.cell_bytes)
+    is_small = (
+        math.prod(cut.padded_tile) <= most_cells or not len(rows) or parts.extent.prod(0).max() <= most_cells
+    )
+    return parts if is_small else _in_slabs(parts, cut.coarsen, most_cells)
 
 
-_Way = tuple[int, int, int]  # along one axis: at, extent and shift
+def _in_slabs(parts: TileParts, unit: int, most_cells: int) -> TileParts:
+    slabs = [
+        (row, slab_at, slab, [c + s - a for c, s, a in zip(corner, slab_at, at, strict=True)])
+        for row, at, extent, corner in zip(*(each.T.tolist() for each in parts), strict=True)
+        for slab_at, slab in _slabs(at, extent, unit, most_cells)
+    ]
+    return TileParts(*(np.array(each).T for each in zip(*slabs, strict=True)))
 
 
-def _ways(cut: Cut, box: Box, axis: int, corners: Indices) -> list[tuple[_Way, Array | None]]:
-    """Each with the tiles that the box cuts in that way, or None for all."""
-    lo, hi = box[1 + axis], box[1 + axis] + box[1 + cut.axes + axis]
-    whole, halo, length = cut.domain[axis], cut.halo[axis], cut.padded_tile[axis]
-    if not cut.periodic[axis]:  # a box at a wall stands for the cells beyond it too
-        lo, hi = lo - halo * (lo == 0), hi + halo * (hi == whole)
-    ways: list[tuple[_Way, Array | None]] = []
-    least, most = int(corners.min()) - halo, int(corners.max()) - halo
-    for shift in (0, -whole, whole) if cut.periodic[axis] and halo else (0,):
-        start, stop = lo + shift, hi + shift
-        if stop <= least or start >= most + length:
-            continue
-        if least == most:
-            at = max(0, start - least)
-            ways.append(((at, min(length, stop - least) - at, shift), None))
-            continue
-        is_inside = (corners >= start + halo) & (corners <= stop + halo - length)
-        ways.append(((0, length, shift), is_inside))
-        is_cut = (corners < stop + halo) & (corners > start + halo - length) & ~is_inside
-        for corner in np.unique(corners[is_cut]).tolist():
-            at = max(0, start + halo - corner)
-            ways.append(((at, min(length, stop + halo - corner) - at, shift), corners == corner))
-    return ways
-
-
-def _combined(
-    ways: list[list[tuple[_Way, Array | None]]], rows: Indices, chosen: tuple[_Way, ...]
-) -> Iterator[tuple[Indices, tuple[_Way, ...]]]:
-    if len(chosen) == len(ways):
-        yield rows, chosen
-        return
-    for way, is_so in ways[len(chosen)]:
-        if len(its := rows if is_so is None else rows.compress(is_so.take(rows) if chosen else is_so)):
-            yield from _combined(ways, its, (*chosen, way))
+def pieces_of(recipe: Recipe, parts: TileParts) -> Iterator[tuple[TilePiece, Indices]]:
+    """Each has at most a slab, and comes with its parts' corners, as rows."""
+    ways = np.vstack([parts.rows, parts.at, parts.extent])
+    ways = ways.take(order := np.lexsort(ways), 1)
+    corners, firsts = (
+        parts.corners.T.take(order, 0),
+        np.flatnonzero((ways[1:, 1:] != ways[1:, :-1]).any(0)) + 1,
+    )
+    for lo, hi in pairwise([0, *firsts.tolist(), len(order)]) if len(order) else ():
+        at, extent = map(tuple, ways[1:, lo].reshape(2, -1).tolist())
+        each = max(1, SLAB_BYTES // recipe.cell_bytes // math.prod(extent))
+        for first in range(lo, hi, each):
+            its = slice(first, min(hi, first + each))
+            yield TilePiece(ways[0, its], at, extent), corners[its]
 
 
 def _slabs(
-    at: tuple[int, ...], extent: tuple[int, ...], unit: int, most_cells: int
+    at: Sequence[int], extent: Sequence[int], unit: int, most_cells: int
 ) -> Iterator[tuple[tuple[int, ...], tuple[int, ...]]]:
     """Halving the longest axis keeps a transposition within the cache. Lengths stay multiples of `unit`."""
     slab = list(extent)
@@ -109,34 +120,27 @@ def shape_of(cut: Cut, field: Field, extent: Sequence[int]) -> tuple[int, ...]:
     return cut.as_put((*(size // cut.coarsen for size in extent), *field.shape))
 
 
-class PieceReader:
-    """Reads the same part of any tiles out of a box. What lies beyond the box is right only at a wall."""
+def box_readers(recipe: Recipe, arrays: Arrays, extent: Sequence[int]) -> list[TileReader]:
+    """For each field. Beyond the box, which is then at a wall, its edge repeats.
 
-    def __init__(self, recipe: Recipe, arrays: Arrays, box: Box, piece: TilePiece) -> None:
-        self._recipe, cut = recipe, recipe.cut
-        # A TileReader takes no negative corner, so all are moved up by a tile's length, and read from before.
-        self._moved_by = np.subtract(piece.at, cut.halo) - split(box)[0] - piece.shift + cut.padded_tile
-        # Only a wall's halo needs the outermost cell. To wrap round is far quicker, since rows stay whole.
-        axes = [
-            TileAxis(size, -back, -1 if halo and not periodic else 0)
-            for size, back, halo, periodic in zip(
-                piece.extent, cut.padded_tile, cut.halo, cut.periodic, strict=True
-            )
-        ]
-        inner = tuple(slice(g, size - g) for g, size in zip(cut.ghosts, arrays.sizes, strict=True))
-        self._readers: list[TileReader] = []
-        for array, data in arrays.fields:
-            skipped = sum(g * stride for g, stride in zip(cut.ghosts, array.strides, strict=False))
-            self._readers.append(TileReader(array[inner], data[skipped:], axes, cut.order(array.ndim)))
+    They take no negative corner, so a corner is the first cell's place in the box, plus a tile's length.
+    """
+    cut, readers = recipe.cut, []
+    axes = [TileAxis(size, -back) for size, back in zip(extent, cut.padded_tile, strict=True)]
+    inner = tuple(slice(g, size - g) for g, size in zip(cut.ghosts, arrays.sizes, strict=True))
+    for array, data in arrays.fields:
+        skipped = sum(g * stride for g, stride in zip(cut.ghosts, array.strides, strict=False))
+        readers.append(TileReader(array[inner], data[skipped:], axes, cut.order(array.ndim)))
+    return readers
 
-    def take(self, corners: Indices) -> list[Array]:
-        """For each field, these tiles' pieces."""
-        cut, moved = self._recipe.cut, np.maximum(0, corners + self._moved_by)  # 0 is all before the box
-        taken = [reader.take(moved) for reader in self._readers]
-        if cut.coarsen == 1:
-            return taken
-        typed = (cells.view(field.dtype) for cells, field in zip(taken, self._recipe.fields, strict=True))
-        return [_coarsened(cut, cells).view(raw.dtype) for cells, raw in zip(typed, taken, strict=True)]
+
+def read_piece(recipe: Recipe, readers: list[TileReader], corners: Indices) -> list[Array]:
+    """For each field, these parts. The readers have their extent."""
+    cut, taken = recipe.cut, [reader.take(corners) for reader in readers]
+    if cut.coarsen == 1:
+        return taken
+    typed = (cells.view(field.dtype) for cells, field in zip(taken, recipe.fields, strict=True))
+    return [_coarsened(cut, cells).view(raw.dtype) for cells, raw in zip(typed, taken, strict=True)]
 
 
 def _coarsened(cut: Cut, cells: Array) -> Array:

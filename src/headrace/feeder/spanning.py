@@ -52,6 +52,7 @@ from headrace.ring.reader import RingReader
 ROOM_BYTES = 64 * MB
 LONGEST_PAUSE_S = 0.25  # between two rounds of requests
 BEGUN_AT_ONCE = 8  # assemblies, between two looks at the sockets
+MOST_WAITING = 16  # histories whose ranks have finished, for a rank that has yet to put
 MOST_TOLD = 64  # sentences
 
 
@@ -109,11 +110,18 @@ class Spanning:
     @property
     def holds_boxes(self) -> bool:
         """That some sample may yet need, here or on another node."""
-        return any(holder.nbytes for loans in self._loans.values() for holder in loans.holders.values())
+        holders = (holder for loans in self._loans.values() for holder in loans.holders.values())
+        return any(holder.nbytes or holder.moved for holder in holders)
+
+    @property
+    def moved_bytes(self) -> int:
+        """Of the boxes that `move_out` has copied."""
+        return sum(holder.moved_bytes for loans in self._loans.values() for holder in loans.holders.values())
 
     def load_in(self, ring: RingReader) -> int:
         """As in Backlog."""
-        return sum(each.held.unsent_bytes for each in self._unjoined() if each.held.reader is ring)
+        puts = (each.held for each in self._unjoined())
+        return sum(held.unsent_bytes for held in puts if held.reader is ring and held.is_in_ring)
 
     def bytes_due_before(self, time: float) -> int:
         """That wait for room. What waits for another node is no sign of too high a keep rate."""
@@ -164,13 +172,30 @@ class Spanning:
                 if not holder.has_left:
                     holder.has_left, holder.has_finished = True, has_finished
 
-    def drop(self, reason: Reason, ring: RingReader, put_before: float = inf) -> None:
-        """Gives up so old a part of a ring, but for windows that wait for the rank's own targets."""
-        for assembly in [*self._due, *self._gathering]:
-            if assembly.held.reader is ring and assembly.held.put_at < put_before:
-                self._refuse(assembly, reason)
+    def move_out(self, ring: RingReader, put_before: float, most_bytes: float) -> None:
+        """Frees so old a part of a ring by copying its boxes, until all such copies have `most_bytes`."""
+        for loans in self._loans.values():
+            for copy in loans.move_out(ring, put_before, most_bytes - self.moved_bytes):
+                if assembly := self._assemblies.get(copy):
+                    assembly.held.leave_ring()
+                copy.leave_ring()
+
+    def drop(self, reason: Reason, ring: RingReader, put_before: float = inf) -> int:
+        """Gives up so old a part of a ring, but for windows that wait for the rank's own targets.
+
+        Returns the number of samples that this has cost.
+        """
+        dropped = 0
+        for assembly in self._unjoined():
+            first, held = assembly.first, assembly.held
+            if held.reader is ring and held.put_at < put_before:
+                own = (c for c in first.targets if isinstance(c, WholeCopy) and c.put.rank == first.put.rank)
+                if held.is_in_ring or any(copy.is_in_ring and copy.put_at < put_before for copy in own):
+                    dropped += held.unsent
+                    self._refuse(assembly, reason)
         for loans in self._loans.values():
             loans.give_back(ring, put_before)
+        return dropped
 
     def close(self) -> None:
         for assembly in [*self._due, *self._gathering]:
@@ -206,6 +231,7 @@ class Spanning:
                 loans.listed_at, loans.census.mark.below = self._clock_s, mark.below
                 loans.census.most_lenders = 2  # or more, should the leader cease to name it
                 self._heed(loans, mark, mark.teller == self._event_buffer.writer)
+        self._make_way()
         self._free()
         for assembly in list(self._gathering):
             may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
@@ -248,6 +274,17 @@ class Spanning:
         if subject not in self._told and len(self._told) < MOST_TOLD:
             self._told.add(subject)
             self._event_buffer.misfits.append(sentence[:LONGEST_SENTENCE])
+
+    def _make_way(self) -> None:
+        """Ranks that have finished wait for a late one only while that holds up no later start or member."""
+        held_up = set() if self._may_begin else {each.loans for each in self._due}
+        later, waiting = set[tuple[int, int]](), 0
+        for loans in reversed(self._loans.values()):
+            if loans.may_lack_a_late_rank:
+                waiting += 1
+                loans.is_in_the_way |= waiting > MOST_WAITING or bool(later - {loans.history.simulation})
+            if loans in held_up:
+                later.add(loans.history.simulation)
 
     def _free(self) -> None:
         needs_from, crowded = self._needs_from(), self._over_half()

@@ -45,6 +45,7 @@ class WholeCopy:
         self.put, self.recipe, self.put_at = put, recipe, put_at
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
         self.data, self._on_unused, self._on_gone = data, on_unused, on_gone
+        self.is_in_ring = not isinstance(data, Reason)
         self.on_released: Callable[[], None] = lambda: None
         self._users = 1  # the first is the put itself
         self._staged: bool | None = None  # until `finish`
@@ -59,6 +60,15 @@ class WholeCopy:
             return Arrays(self.recipe, self.put.count, self.data)
         except ValueError:
             return Reason.CORRUPT
+
+    def leave_ring(self) -> None:
+        """For a box on loan: its users go on with a copy in this process's memory."""
+        arrays, self.is_in_ring = self.arrays, False
+        assert isinstance(arrays, Arrays) and not isinstance(self.data, Reason)
+        self.data = self.data.copy()
+        arrays.move_to(Arrays(self.recipe, self.put.count, self.data))
+        on_unused, self._on_unused = self._on_unused, lambda: None
+        on_unused()
 
     def counterpart(self, first: "WholeCopy") -> "WholeCopy":
         """As a target of `first`. See `WholeStep`."""

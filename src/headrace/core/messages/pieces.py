@@ -21,6 +21,10 @@ class BoxHistory(Struct, frozen=True, array_like=True):
     kind: str
     recipe: int  # a checksum of its declaration and fields
 
+    @property
+    def simulation(self) -> tuple[int, int]:
+        return self.member, self.start
+
 
 class StepBoxes(Struct, array_like=True, gc=False):
     """What one node's ranks have put in one step, copied or not."""
@@ -46,7 +50,7 @@ class Lending(Struct, array_like=True):
     ranks: int = 0  # that have put in this history
     declared_ranks: int = 0  # of the whole member, or 0 if the settings do not say
     can_wait: bool = False  # for unseen ranks: it has room, and has not heard that the beginning is over
-    is_running: bool = False  # one of its ranks still is, perhaps in a later history, and so is the run
+    is_running: bool = False  # the run is, and one of its ranks; or they have finished, and await a late one
 
     @property
     def nbytes(self) -> int:

@@ -182,19 +182,19 @@ static int64_t measure(Shape shape, int64_t source_bytes, int64_t columns) {
     return bytes;
 }
 
-/* Returns 0, or -1 with an exception set. */
-static int copy_tiles(Py_buffer source, Py_buffer axes, int64_t item, Py_buffer corners, int64_t columns,
-                      Py_buffer target) {
-    const int64_t *corner = corners.buf, count = axes.len / (Py_ssize_t)sizeof(Axis);
-    Shape shape = {axes.buf, (const Axis *)axes.buf + Py_MAX(0, count - 1), source.buf, item, 0, NULL};
-    int64_t tile_bytes = count && columns > 0 ? measure(shape, source.len, columns) : 0;
-    int64_t tiles = tile_bytes ? target.len / tile_bytes : 0, longest = 0;
-    int sound = tiles && target.len % tile_bytes == 0 && corners.len / 8 / tiles == columns;
-    for (int64_t at = 0; sound && at < tiles * columns; at++) sound = corner[at] >= 0 && corner[at] <= MOST;
-    if (!sound) return PyErr_SetString(PyExc_ValueError, "the tiles leave the source or the target"), -1;
+static int refuse(void) { return PyErr_SetString(PyExc_ValueError, "the tiles leave the source or the target"), -1; }
 
-    for (int64_t axis = 0; axis < count; axis++) longest = Py_MAX(longest, shape.axes[axis].length);
-    int64_t rows = shape.rows = tile_bytes / item / shape.along->length;
+/* Corners lie `apart` words from each other. Where there are `rows_of`, which do too, they say which tile of the
+ * target each is, counted from `lo`. Returns 0, or -1 with an exception set. */
+static int copy_tiles(Shape shape, const int64_t *corner, int64_t apart, int64_t tiles, int64_t columns,
+                      char *target, int64_t tile_bytes, const int64_t *rows_of, int64_t lo) {
+    int64_t longest = shape.along->length, rows = 1;
+    for (int64_t tile = 0; tile < tiles; tile++)
+        for (const int64_t *at = corner + tile * apart, *stop = at + columns; at < stop; at++)
+            if (*at < 0 || *at > MOST) return refuse();
+    for (const Axis *axis = shape.axes; axis < shape.along; rows *= axis++->length)
+        longest = Py_MAX(longest, axis->length);
+    shape.rows = rows;
     if (!(shape.to = PyMem_New(int64_t, 4 * rows + 4 * longest))) return PyErr_NoMemory(), -1;
     shape.from = shape.to + 3 * rows;
     int64_t *cells = shape.from + rows;
@@ -203,12 +203,86 @@ static int copy_tiles(Py_buffer source, Py_buffer axes, int64_t item, Py_buffer 
     find_rows(shape, NULL, 1, cells, shape.to);
     find_rows(shape, NULL, 0, cells, shape.from);
     find_tile(shape, corner, &two[0]);
+    if (tiles == 1) two[1] = two[0]; /* it is its own next, which lets short rows take their quick way */
     for (int64_t tile = 0; tile < tiles; tile++) {
-        if (tile + 1 < tiles) find_tile(shape, corner += columns, &two[~tile & 1]);
-        copy_tile(shape, two[tile & 1], two[~tile & 1], (char *)target.buf + tile * tile_bytes);
+        if (tile + 1 < tiles) find_tile(shape, corner += apart, &two[~tile & 1]);
+        int64_t place = rows_of ? rows_of[tile * apart] - lo : tile;
+        copy_tile(shape, two[tile & 1], two[~tile & 1], target + place * tile_bytes);
     }
     PyMem_Free(shape.to);
     return 0;
+}
+
+/* Returns the bytes of a tile, or 0. */
+static int64_t read_shape(Py_buffer source, Py_buffer axes, int64_t item, int64_t columns, Shape *shape) {
+    int64_t count = axes.len / (Py_ssize_t)sizeof(Axis);
+    *shape = (Shape){axes.buf, (const Axis *)axes.buf + Py_MAX(0, count - 1), source.buf, item, 0, NULL, NULL};
+    return count && columns > 0 ? measure(*shape, source.len, columns) : 0;
+}
+
+static int gather_tiles(Py_buffer source, Py_buffer axes, int64_t item, Py_buffer corners, int64_t columns,
+                        Py_buffer target) {
+    Shape shape;
+    int64_t tile_bytes = read_shape(source, axes, item, columns, &shape);
+    int64_t tiles = tile_bytes ? target.len / tile_bytes : 0;
+    if (!tiles || target.len % tile_bytes || corners.len / 8 / tiles != columns) return refuse();
+    return copy_tiles(shape, corners.buf, columns, tiles, columns, target.buf, tile_bytes, NULL, 0);
+}
+
+/* A part is a row of words: see `paste` in tiles.py. These have the same source, places and lengths. */
+enum { ROW, SOURCE, AT, MOST_AXES = 64 };
+
+static int paste_alike(Py_buffer source, Py_buffer axes, int64_t item, const int64_t *part, int64_t parts,
+                       int64_t columns, Py_buffer target, int64_t lo) {
+    Shape shape;
+    Axis own[MOST_AXES];
+    int64_t tile_bytes = read_shape(source, axes, item, columns, &shape), count = shape.along - shape.axes + 1;
+    int64_t width = AT + 3 * columns, offset = 0;
+    if (!tile_bytes || count > MOST_AXES) return refuse();
+    for (const int64_t *each = part; each < part + parts * width; each += width)
+        if (each[ROW] < lo || each[ROW] - lo >= target.len / tile_bytes) return refuse();
+    memcpy(own, shape.axes, (size_t)count * sizeof(Axis));
+    for (Axis *axis = own; axis < own + count; axis++) {
+        if (axis->column < 0) continue;
+        int64_t at = part[AT + axis->column], length = part[AT + columns + axis->column];
+        if (at < 0 || length < 1 || length > axis->length - at) return refuse();
+        offset += at * axis->step, axis->length = length;
+    }
+    shape.axes = own, shape.along = own + count - 1;
+    return copy_tiles(shape, part + AT + 2 * columns, width, parts, columns, (char *)target.buf + offset, tile_bytes,
+                      part + ROW, lo);
+}
+
+static int paste_parts(PyObject *sources, Py_buffer parts, int64_t columns, Py_buffer target, int64_t lo) {
+    if (columns < 1 || columns > MOST_AXES || lo < 0) return refuse();
+    int64_t width = AT + 3 * columns, alike;
+    const int64_t *part = parts.buf, *end = part + parts.len / 8 / width * width;
+    for (; part < end; part += alike * width) {
+        size_t same = (size_t)(1 + 2 * columns) * sizeof *part;
+        for (alike = 1; part + alike * width < end && !memcmp(part + SOURCE, part + alike * width + SOURCE, same);)
+            alike++;
+        Py_buffer source, axes;
+        Py_ssize_t item;
+        PyObject *reader = PyList_GetItem(sources, part[SOURCE]);
+        if (!reader || !PyArg_Parse(reader, "(y*y*n)", &source, &axes, &item)) return -1;
+        int failed = paste_alike(source, axes, item, part, alike, columns, target, lo);
+        PyBuffer_Release(&source);
+        PyBuffer_Release(&axes);
+        if (failed) return -1;
+    }
+    return 0;
+}
+
+static PyObject *paste(PyObject *module, PyObject *arguments) {
+    PyObject *sources;
+    Py_buffer parts, target;
+    Py_ssize_t columns, lo;
+    if (!PyArg_ParseTuple(arguments, "O!y*nw*n", &PyList_Type, &sources, &parts, &columns, &target, &lo)) return NULL;
+    int failed = paste_parts(sources, parts, columns, target, lo);
+    PyBuffer_Release(&parts);
+    PyBuffer_Release(&target);
+    if (failed) return NULL;
+    Py_RETURN_NONE;
 }
 
 static PyObject *gather(PyObject *module, PyObject *arguments) {
@@ -216,7 +290,7 @@ static PyObject *gather(PyObject *module, PyObject *arguments) {
     Py_ssize_t item, columns;
     if (!PyArg_ParseTuple(arguments, "y*y*ny*nw*", &source, &axes, &item, &corners, &columns, &target))
         return NULL;
-    int failed = copy_tiles(source, axes, item, corners, columns, target);
+    int failed = gather_tiles(source, axes, item, corners, columns, target);
     PyBuffer_Release(&source);
     PyBuffer_Release(&axes);
     PyBuffer_Release(&corners);
@@ -225,7 +299,8 @@ static PyObject *gather(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef methods[] = {{"gather", gather, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+static PyMethodDef methods[] = {
+    {"gather", gather, METH_VARARGS, NULL}, {"paste", paste, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_tiles", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__tiles(void) { return PyModuleDef_Init(&definition); }

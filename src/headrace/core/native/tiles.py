@@ -16,6 +16,20 @@ from headrace.core.columns import Array, Bytes, Indices
 _native = import_module("headrace.core.native._tiles") if find_spec("headrace.core.native._tiles") else None
 
 
+def can_paste() -> bool:
+    return _native is not None
+
+
+def paste(sources: list[tuple[Bytes, Indices, int]], parts: Indices, tiles: Array, lo: int) -> None:
+    """Reads parts of tiles straight into their places, if it `can_paste`. The first tile has the number `lo`.
+
+    Each row of `parts` has a tile's number, the index of a reader's `source`, and three groups with a number
+    for each axis: where in the tile the part begins, its lengths, and the corner from which it is read.
+    """
+    assert _native
+    _native.paste(sources, parts, parts.shape[1] // 3, tiles, lo)
+
+
 class TileAxis(NamedTuple):
     """The cells that a tile reads along one axis."""
 
@@ -53,6 +67,7 @@ class TileReader:
         columns = [*range(len(axes)), *[-1] * array.ndim]
         table = [(*every[at], array.shape[at], strides[at], steps[at], columns[at]) for at in order]
         self._table, self._item = np.array(table, np.int64), item
+        self.source = data, self._table, item  # for `paste`
 
     def take(self, corners: Indices) -> Array:
         """`corners` has a row for each tile. Returns them in C order, and the first axis counts them."""
