@@ -37,6 +37,19 @@ When its copies are at their bound, a run loses the newer samples, as in a full 
 
 **Cost.** Copies die with their feeder, as `lost`, where an heir could have sent what was still in the ring. Without the copy they would have been dropped already.
 
+## Boxes that are not yet joined (N142)
+
+A sample that spans ranks cannot be cut until its pieces are there, so a laggard lost it at once. Other nodes' samples went too, as `piece_dropped`, when the boxes on loan were freed.
+
+| Option | |
+|---|---|
+| Copy only the pieces that this node's samples need | On paper. Nobody knows what other nodes will ask for. |
+| Join what can be joined, and then cut blocks | On paper. A laggard's neighbours are usually just as far behind. |
+| **Copy each box whole, and point its readers at the copy** | The option that lost above. Here only two kinds of reader keep views, and each compares one list's identity before it reads. |
+
+The copies share the bound with the blocks. The put is marked as sent before its chunk is freed, so that an heir calls it `lost`, and no mark is written afterwards, since the slot may be another's.
+In `tests/spanning/test_lagging.py` a run joins nothing for 100 steps, with rings of 16. With room for all copies it loses none, with room for 40 boxes it keeps the first 18 steps or more, and the other run never loses any.
+
 ## Figures
 
 Seed 27217 on two cores. Its faults depend on timing, so the runs differ.

@@ -3,12 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import chain, islice, product
+from itertools import chain, islice, pairwise, product
 
 from check.clients.data import PAIRED, target_steps
 from check.judge.evidence import UNKNOWN, Evidence, process_of, samples_of
 from check.records import Event
 
+APART_BELOW = 1000  # stretches. Later ones that are held out may follow each other.
 FOR_TRAINING = (
     "used",
     "buffer_full",
@@ -184,6 +185,26 @@ def _expired(ev: Evidence) -> tuple[set[int], set[int]]:
     return {key[2] for key in old}, {key[2] for key in arrived}
 
 
+def _stretches(held: set[int], trained: set[int], length: int) -> tuple[list[list[int]], list[int]]:
+    """Groups the held-out steps. Also numbers the groups that have no room for a whole stretch."""
+    groups: list[list[int]] = []
+    for step in sorted(held):
+        if groups and step < groups[-1][0] + length:
+            groups[-1].append(step)
+        else:
+            groups.append([step])
+    split = []
+    for steps in groups:
+        spans = (range(first, first + length) for first in range(steps[-1] - length + 1, steps[0] + 1))
+        stands_alone = steps[0] < (APART_BELOW - 1) * length
+        if not any(
+            trained.isdisjoint(span) and not (stands_alone and len(held.intersection(span)) > len(steps))
+            for span in spans
+        ):
+            split.append(steps[0] // length)
+    return groups, split
+
+
 def _share(ev: Evidence) -> None:
     """A step shows neither side if it was shed whole before a stager had it, or lost with one unread."""
     training = ev.mix["settings"]["training"]
@@ -195,14 +216,18 @@ def _share(ev: Evidence) -> None:
     for_training |= {key[2] for e in (*ev.events["took"], *ev.gradients.values()) for key in samples_of(e)}
     shown = held | for_training | lost | expired
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
-    sides = held, for_training - held
-    ours, others = ({step // training["held_out_steps"] for step in side} for side in sides)
-    split = ours & others
-    ev.check("H5", not split, f"only a part of the stretches {sorted(split)[:5]} is held out")
-    # One that shows no side may be on either. The record of a held-out sample may die with its stager.
-    stretches = max(held | for_training | lost) // training["held_out_steps"] + 1
-    slack = 1.25 + 0.75 * math.log10(stretches)  # the most that an even draw is off: journal/one-check.md
-    fair = len(ours) - slack <= training["held_out_share"] * stretches <= stretches - len(others) + slack
+    length, last = training["held_out_steps"], max(held | for_training | lost)
+    ours, split = _stretches(held, trained := for_training - held, length)
+    ev.check("H5", not split, f"only a part of the stretches {split[:5]} is held out")
+    # Steps that show no side may hide some. The record of a held-out sample may die with its stager.
+    gaps = pairwise([-1, *sorted(held | trained), last + length])
+    hidden = sum((after - before - 1) // length for before, after in gaps)
+    # Each begins in a cell of a lattice, but one that ends so early may be of the cell before the first.
+    fewest, cells = sum(steps[-1] >= length - 1 for steps in ours), (last + 1) / length
+    # The most that an even draw is off: journal/one-check.md
+    slack = 1.25 + 0.75 * math.log10(math.ceil(cells))
+    fair = fewest - slack <= training["held_out_share"] * math.ceil(cells)
+    fair &= training["held_out_share"] * math.floor(cells) <= len(ours) + hidden + slack
     if len({key[:3:2] for key in ev.puts}) > 1500:
         fair &= 0.07 / 0.15 < share / training["held_out_share"] < 2
     ev.check("H5", fair, f"{len(held)} were held out, of the {len(shown)} steps that reached a stager")

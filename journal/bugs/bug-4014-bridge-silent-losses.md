@@ -16,4 +16,12 @@
 Two of the writer's settings were tried. With `MarshalMethod = BP` they reach the trainer, and the guide now says so. With `UseOneTimeAttributes` they do too, but a step then has only the attributes that were written in it,
 and the bridge refused an openPMD series after its first iteration. The plugin delivers them.
 
-**Checked by a second reader.** ADIOS2's public source bears out that no reader can recover the labels, but that rules out only a fix in the bridge: nothing here covers the `long double` attribute, or having the gate choose `BP` in a writer with a shared ADIOS2, which was not tried.
+**Then a refusal.** `None` told a script nothing, and `attributes.get("axisLabels") or default` went on with a guess.
+
+| Option | |
+|---|---|
+| Refuse the stream | Every openPMD mesh has labels, and few loops read them. |
+| Have the gate choose `BP` | Not tried. It cannot reach openPMD-api's wheel, and `BP` cannot carry all streams. |
+| **Leave the attribute out, and raise when it is asked for** | As for a bridge that joined late. The sentence names `MarshalMethod`. A text that was written empty looks the same, and raises too. |
+
+**A wrong entry.** The list of bugs also had `long double` attributes as lost. They are not: single ones and lists arrive through SST's default marshalling as the nearest doubles, and a test now holds that.

@@ -12,6 +12,10 @@
 
 **Cost.** With a large first ledger, an attached run's launcher waits up to 6 s, and not 3, before it asks for samples.
 
-**What is left.** An ending that is in no ledger yet when its feeder restarts, or in one that takes longer to read. Reading again later is no cure, since by then the attached run may have had samples of a start that has ended.
+**Two more cases.** An ending might be in no ledger yet when its feeder restarted. But it is then in the node's notes, which go only once the ledger has it. So the launcher reads the notes and then the ledger, and a new feeder tells of those that it inherits.
+And a ledger might take longer than 6 s to read, and was then taken for empty. Reading again later is no cure, since by then the attached run may have had samples of a start that has ended.
+So the launcher now asks for no samples until it has read it, and says so in its log.
+
+**What is left.** Two faults within half a second: a rank ends after the launcher's reading, and its feeder files that and dies before it has seen the new run. Those samples read as `open`, which claims nothing.
 
 **Test.** `test_the_first_runs_endings_are_read_from_its_disk_while_its_keepers_are_silent` in `tests/fanout/test_ended_before.py`.

@@ -18,8 +18,13 @@ Lenders remember that it is over, so a new leader does not wait again. A gap's s
 
 I first ended the wait when the known ranks had left the *history*. A feeder that is two rewinds behind would then still have lost the one in between.
 
-**What is left.** A rank still loses steps if it is late by more than half a ring and the patience, or if its first box comes over the patience after all the others have ended.
-To wait for it then would be to wait with rings that no longer fill, so nothing would end the wait, and its puts could hold the feeder's room for borrowing against later starts and members.
+**A rank that came after the others had ended** still lost everything, since I feared a wait that nothing would end: those rings no longer fill, and the puts could hold the feeder's room for borrowing.
+Both fears have a plain answer. The wait goes on only if the known ranks *finished* and more are declared, and then the run itself is waiting for the late one, so the run's stop ends it.
+And it ends when a later start or member has a put that lacks room, or 16 later histories wait too. Ranks that failed do not wait: their job is dead.
+A first form let any *other* start end the wait. Two then ended each other's.
+
+**The bound that stays.** A rank that is late by more than half a ring and the patience costs steps. That is no longer peculiar to a first box: for a known rank too, lenders free boxes beyond half a ring.
+To wait until the ring is full would only double the figure, and would take the room of the rank's other kinds.
 Seed 37 of the outside check was run again once, for 30 s of faults, and closed. Whether a feeder lagged as far in it is not known.
 
 **Test.** `tests/spanning/test_beginning.py`.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from copy import deepcopy
 from functools import partial
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 import headrace
 from headrace.bridge.remembered import RememberedAttributes
 from headrace.bridge.step import Step
-from headrace.core.columns import MISSED
+from headrace.core.columns import EMPTIED, MISSED
 from headrace.trainer.loop.attributes import guarded
 from tests.bridge.test_skips import NEVER_WAIT, recorded_steps, write_until_one_comes_in
 from tests.system.rig import until
@@ -76,6 +77,17 @@ def test_only_an_attribute_that_was_heard_can_be_asked_for(ask):
     assert ask(attributes["heard"]) == ask({"unit": 1000})
     with pytest.raises(headrace.HeadraceError, match="RendezvousReaderCount"):
         ask(attributes["not"])
+
+
+@pytest.mark.parametrize(
+    "ask", [lambda own: own["axes"], lambda own: own.get("axes"), lambda own: "axes" in own]
+)
+def test_asking_for_a_list_that_sst_emptied_names_the_writers_setting(ask):
+    attributes = guarded({"rho": {"unit": 1000, "axes": EMPTIED}})["rho"]
+    assert attributes == {"unit": 1000} and attributes.get("other", 7) == 7 and "other" not in attributes
+    for each in attributes, deepcopy(attributes):
+        with pytest.raises(headrace.HeadraceError, match="MarshalMethod to BP"):
+            ask(each)
 
 
 trusting = partial(RememberedAttributes, fixed_units=True)

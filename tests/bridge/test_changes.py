@@ -23,6 +23,8 @@ for step, (unit, offset) in enumerate(iterations):
     iteration.time_unit_SI, rho, values = unit, iteration.meshes["rho"], np.full((4, 4), float(step))
     rho.grid_spacing, rho.grid_global_offset = [1.0, 1.0], [0.0, offset]
     rho.data_order = sys.argv[6]
+    rho.set_attribute("third", np.longdouble(1) / 3)
+    rho.set_attribute("thirds", np.array([1, 2], np.longdouble) / 3)
     rho.reset_dataset(io.Dataset(values.dtype, values.shape))
     rho[:, :] = values
     series.flush() if access == "create" else iteration.close()
@@ -128,7 +130,9 @@ def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
     series(rig, [[1.0, 0.0], [1.0, 8.0]], order="F")
     rig.finish(rig.launch(rig.bridge("[kinds.k]\nmoving = true")))
     assert {sample.step: list(sample.position) for sample in rig.samples("k")} == {0: [0, 0], 1: [8, 0]}
-    assert rig.samples("k")[0].attributes["rho"]["axisLabels"] is None  # SST loses a list of texts
+    heard = rig.samples("k")[0].attributes["rho"]
+    assert "axisLabels" not in heard  # SST loses a list of texts, and asking for it raises
+    assert (heard["third"], heard["thirds"]) == (1 / 3, [1 / 3, 2 / 3])
 
 
 def test_local_blocks_arrive_with_the_older_marshalling(rig):

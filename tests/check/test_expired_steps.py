@@ -8,13 +8,13 @@ from check.judge.evidence import Evidence, Record
 
 @pytest.mark.parametrize("is_staged", [False, True])
 def test_an_expired_step_splits_a_held_out_stretch_only_if_it_had_reached_a_stager(is_staged):
-    fates = [["held_out"], ["dropped", "too_old"], ["used"], ["used"]]
+    fates = [["used"], ["held_out"], ["dropped", "too_old"], ["used"]]
     rank = [{"e": "start", "t": 0, "rank": 0}]
     rank += [
         {"e": "put", "t": 1, "rank": 0, "inc": 7, "step": step, "kind": "rows", "first": 0, "n": 1}
         for step in range(4)
     ]
-    rank += [{"e": "staged", "t": 2, "puts": [[7, 1, "rows", 0]]}] * is_staged
+    rank += [{"e": "staged", "t": 2, "puts": [[7, 2, "rows", 0]]}] * is_staged
     final = {
         "closed": True,
         "export": {"tally": [[1, 1.0]]},
@@ -38,3 +38,10 @@ def test_a_stretch_that_was_lost_with_a_stager_is_for_training_only_if_a_trainer
     mix = {"attached": 0, "settings": {"training": {"held_out_steps": 1, "held_out_share": 0.5}}}
     held_out._share(ev := Evidence(Record(mix, {"trainer-0.1": took}, {"final": final})))
     assert len(ev.found["H5"]) == was_taken
+
+
+@pytest.mark.parametrize(("first", "stop"), [(20, 24), (21, 25), (0, 2), (20, 23), (20, 25), (21, 22)])
+def test_a_stretch_may_begin_anywhere_but_has_just_its_length(first, stop):
+    held = set(range(first, stop))
+    _, split = held_out._stretches(held, set(range(40)) - held, 4)
+    assert bool(split) == (first > 0 and stop - first != 4)

@@ -80,13 +80,32 @@ def test_nothing_is_held_out_by_default():
 @pytest.mark.parametrize("seed", range(4))
 def test_steps_are_held_out_in_whole_stretches_that_never_come_in_a_clump(seed):
     training = TrainingSettings(held_out_share=0.3, held_out_steps=7)
-    grid = drawn(Holdout(Config(RunSettings(seed=seed), training=training)), 10, range(700)).reshape(
-        10, -1, 7
-    )
-    stretches = grid[:, :, 0]
-    assert (grid == stretches[:, :, None]).all()
-    assert not (stretches[:, 1:] & stretches[:, :-1]).any()
-    assert stretches.mean(axis=1) == pytest.approx(0.3, abs=0.03)
+    grid = drawn(Holdout(Config(RunSettings(seed=seed), training=training)), 10, range(700))
+    for steps in grid:
+        edges = np.flatnonzero(np.diff(steps, prepend=False, append=False)).reshape(-1, 2)
+        assert {stop - first for first, stop in edges.tolist() if first > 0 and stop < 700} == {7}
+    assert grid.mean(axis=1) == pytest.approx(0.3, abs=0.03)
+
+
+@pytest.mark.parametrize("stretch", [2, 10])
+@pytest.mark.parametrize("every", [20, 100, 1000])
+def test_sparse_pairs_lose_no_more_at_the_edges_than_dense_ones(stretch, every):
+    held = Holdout(Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch)))
+    for first in range(every - stretch, every):
+        puts = [PutId(0, 1, first + n * every, "pairs", 1) for n in range(2000)]
+        kept = [put for put in puts if not held.splits(put, 1, 1)]
+        assert 1 - len(kept) / len(puts) == pytest.approx(0.2 / stretch, abs=0.03)
+        assert sum(put in held for put in kept) / len(puts) == pytest.approx(0.1 - 0.1 / stretch, abs=0.03)
+
+
+@pytest.mark.parametrize("share", [0.1, 0.5, 0.9])
+def test_moving_the_stretches_leaves_each_step_its_chance(share):
+    training = TrainingSettings(held_out_share=share, held_out_steps=4)
+    runs = [
+        drawn(Holdout(Config(RunSettings(seed=seed), training=training)), 1, range(12))
+        for seed in range(2000)
+    ]
+    assert np.mean(runs, axis=(0, 1)) == pytest.approx(share, abs=0.04)
 
 
 @pytest.mark.parametrize("stretch", [2, 10])

@@ -1,6 +1,7 @@
 """What a run says of the starts and members that had ended before any feeder fed it."""
 
 import socket
+import threading
 from contextlib import closing
 
 import numpy as np
@@ -30,6 +31,36 @@ def test_starts_that_end_while_the_run_is_being_attached_are_known_to_it(tmp_pat
         first.until(lambda: ended_before(other.directory))
         running.close()
     assert ended_before(other.directory) == {(0, rewound): "rewound", (0, finished): "finished"}
+
+
+def test_an_ending_that_is_in_no_ledger_yet_is_known_to_a_new_feeder_and_to_the_launcher(tmp_path):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+    with closing(World(tmp_path / "first")) as first, closing(World(tmp_path / "other", "id = 1")) as other:
+        Attachment(other.run, first.run).ask_for_samples(other.run)
+        with first.producer() as out:
+            ending = {(0, out.put(0, x=np.ones(4)).incarnation): "finished"}
+        assert _endings_of(first.run) == ending and not ended_before(other.directory)
+        first.feeder()
+        first.feeders["node"][0].outlets.watch()
+        first.until(lambda: ended_before(other.directory))
+    assert ended_before(other.directory) == ending
+
+
+def test_no_sample_is_asked_for_until_a_slow_ledger_has_been_read(tmp_path, monkeypatch):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+        create_run(tmp_path / name, {})
+    first, other = Run.open(tmp_path / "first"), Run.open(tmp_path / "other")
+    is_read, ending = threading.Event(), {(0, 7): "finished"}
+    monkeypatch.setattr("headrace.launch.attachment.READING_S", 0)
+    monkeypatch.setattr("headrace.launch.attachment._endings_of", lambda _: is_read.wait() and ending)
+    with closing(Attachment(other, first)) as attachment:
+        attachment.ask_for_samples(other)
+        assert not attachment.has_asked
+        is_read.set()
+        until(lambda: attachment.ask_for_samples(other) or attachment.has_asked)
+    assert ended_before(other.directory) == ending
 
 
 def test_status_does_not_await_a_member_that_had_finished(tmp_path):

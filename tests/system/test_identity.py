@@ -313,6 +313,23 @@ def test_the_stretches_of_format_6_stay_on_their_lattice(tmp_path, made_in):
         settle(run, 0)
 
 
+@pytest.mark.parametrize("made_in", [0, 7])
+def test_the_stretches_of_format_7_are_not_moved(tmp_path, made_in):
+    create_run(
+        tmp_path, {"run": {"format": made_in}, "training": {"held_out_share": 0.1, "held_out_steps": 5}}
+    )
+    assert Run.open(tmp_path).config.training.held_out_draw == ("aligned" if made_in else "digits")
+    Book().store(tmp_path / "keeper-0")
+    text = b'{"seed":0,"held_out_share":0.1,"held_out_steps":5,"ensemble":"","held_out_by":"digits"}'
+    (tmp_path / "keeper-0/settled.json").write_bytes(seal_json(b'{"settings":%s}' % text))
+    for _ in "before the note is written anew", "after":
+        held = Holdout((run := Run.open(tmp_path)).config)
+        steps = [step for step in (*range(100), *range(9000, 9100)) if PutId(0, 1, step, "a", 9) in held]
+        assert steps == [first + n for first in (15, 55, 80, 9065) for n in range(5)]
+        assert record_identity(run, 0)
+        settle(run, 0)
+
+
 @pytest.mark.parametrize(("begun_by", "written"), [(None, 0), ("this release", 0), ("an earlier one", 5)])
 def test_a_launcher_tells_the_ranks_only_of_a_run_that_an_earlier_release_began(tmp_path, begun_by, written):
     create_run(tmp_path, {})

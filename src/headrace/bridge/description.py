@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from headrace.bridge.arrays import Attributes, listed
+from headrace.core.columns import EMPTIED
 from headrace.ring.declaration import MAX_ATTRIBUTES_BYTES
 
 log = logging.getLogger(__name__)
@@ -69,6 +70,10 @@ class Description:
             self._tell(
                 "has None for %s, which SST or JSON cannot carry: write one text, or finite real numbers.",
                 (key for key, value in wanted.items() if value is None),
+            )
+            self._tell(
+                "lacks %s, which came empty: for a list of strings, set MarshalMethod = BP in the writer.",
+                (key for key, value in wanted.items() if value == EMPTIED),
             )
             self._wanted, self._given = wanted, self._shortest(owners, wanted)
         return self._given

@@ -12,6 +12,7 @@ from adios2 import bindings as adios
 
 from headrace.bridge import long_double
 from headrace.bridge.arrays import Array, Attributes, Values
+from headrace.core.columns import EMPTIED
 from headrace.core.errors import HeadraceError
 
 DTYPES: dict[str, np.dtype[Any]] = {
@@ -115,7 +116,7 @@ class Step:
         return values[0] if found.SingleValue() else values
 
     def attributes(self, owner: str) -> Attributes:
-        """The owner's attributes. One that SST or JSON cannot carry is None."""
+        """The owner's attributes. One that JSON cannot carry is None."""
         plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
         outdated = self.outdated.get(owner, {})
         heard = {name: value for name, value in plain.items() if name not in outdated}
@@ -232,4 +233,4 @@ def _fill_whole(read: Callable[[int, Values], None], holed: str, row: int, out: 
 def _plain(value: Any) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist() if value.dtype.kind != "c" and np.isfinite(value).all() else None
-    return value or None  # SST's usual marshalling turns a list of strings into one empty string
+    return EMPTIED if value == "" else value or None

@@ -26,6 +26,7 @@ Indices = NDArray[np.int64]
 LENGTH = np.dtype("<u4")
 POSITION = "@position"  # the field that a feeder adds to what it cuts
 MISSED = "@missed"  # among a bridge's attributes: its stream may have others, which it did not hear
+EMPTIED = "@emptied"  # as the value of one: it came as an empty text, as SST sends a list of them
 
 
 class Field(msgspec.Struct, frozen=True):

@@ -137,6 +137,8 @@ class Holdout:
 
     With `held_out_steps`, the unit is a stretch of that many steps. Pairs and windows need that: one with
     steps on both sides is dropped, so only a stretch that is longer than they are leaves any to score.
+    A stretch that is drawn is moved later, by a random part of its length. Otherwise sparse pairs could
+    always lie across an edge.
 
     The members of an ensemble that `held_out_members` lists are held out whole, whatever the draw.
 
@@ -169,14 +171,25 @@ class Holdout:
         member = self._member_of(put.rank)
         if member in self._members:
             return True
-        row, turns = member, self._turns(step)
-        if self._draw != "digits":
+        if self._draw not in ("digits", "aligned"):
             row, turn = migrations.former_lattice(self._draw, put.rank, member, step, self._by_stretch)
-            turns = step // self._stretch * turn
+            return self._is_drawn(row, step // self._stretch * turn)
+        number, within = divmod(step, self._stretch)
+        is_its = self._is_drawn(member, self._turns(number))
+        if self._stretch == 1 or self._draw == "aligned":
+            return is_its
+        if is_its == self._is_drawn(member, self._turns(number - 1)):
+            return is_its
+        return within >= self._delay(number) if is_its else within < self._delay(number - 1)
+
+    def _is_drawn(self, row: int, turns: int) -> bool:
         return (self._start + row * BY_MEMBER + turns) % TURN < self._below
 
-    def _turns(self, step: int) -> int:
-        if (number := step // self._stretch) < DIGITS_FROM:
+    def _delay(self, number: int) -> int:
+        return xxhash.xxh3_64_intdigest(b"%d" % number, self._start) % self._stretch
+
+    def _turns(self, number: int) -> int:
+        if number < DIGITS_FROM:
             return number * self._by_stretch
         digits = enumerate(map(int, reversed(f"{number:08}")))
         thousandths = sum(BY_DIGIT[place % len(BY_DIGIT)][digit] for place, digit in digits)

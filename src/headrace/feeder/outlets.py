@@ -8,7 +8,7 @@ shared, as ring/claims.py describes. With no run attached, this only looks at on
 import logging
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -37,6 +37,7 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
 from headrace.ring.claims import RingClaims, book
+from headrace.ring.endings import LastWords
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.ring.notes import append_line, notes_of_node
 from headrace.ring.reader import RingReader
@@ -119,6 +120,10 @@ class Outlets:
         sources = self._rings[source].sources if source in self._rings else {self._first: source}
         for feeder, its in sources.items():
             feeder.hung_up(its)
+
+    def inherit_endings(self, notes: Iterable[LastWords]) -> None:
+        """Those that an earlier feeder saw, which may be in no ledger yet."""
+        self._endings += (RankClosed(words.rank, words.incarnation, words.how) for words in notes)
 
     def report_start(self, start: Started) -> None:
         for feeder in (self._first, *(outlet.feeder for outlet in self._outlets.values())):

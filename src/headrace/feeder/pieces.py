@@ -30,7 +30,7 @@ class TilePiece(NamedTuple):
 
 
 class TileParts(NamedTuple):
-    """What one box has of some tiles. Each array has a column for each part; the last three, a row an axis."""
+    """What one box has of some tiles. A column is a part, and in the last three a row is an axis."""
 
     rows: Indices  # which tile
     at: Indices  # as in TilePiece

@@ -148,9 +148,9 @@ class FeederService:
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
-        self.feeder.report_endings(
-            endings_of_node(run, node) + self._notes.inherited, self._notes.forget_endings
-        )
+        endings = endings_of_node(run, node) + self._notes.inherited
+        self.feeder.report_endings(endings, self._notes.forget_endings)
+        self.outlets.inherit_endings(words for words, _ in endings)
         # Each stays until this feeder has its ring, or never can.
         self._unread = {ring.name: ring for ring in unread_rings(run, node)}
         host.after(0, self._look_for_lost_rings)

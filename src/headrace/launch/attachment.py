@@ -4,6 +4,7 @@ It tells that run's feeders where this one is (core/settings/attachments.py), an
 one does. The two launchers share nothing but the first run's directory.
 """
 
+import logging
 import os
 import threading
 from contextlib import suppress
@@ -27,11 +28,14 @@ from headrace.launch.rundir import Settings
 from headrace.launch.starts import simulation_apart
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import ASK_S
+from headrace.ring.endings import unfiled_endings
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.transport.keepers import ask
 
 OWN_SETTINGS = ("id", "keepers", "carry_over_dir")
 READING_S = ASK_S + 3.0  # for the first run's ledger, which is read from the disk if its keepers are silent
+
+log = logging.getLogger(__name__)
 
 
 def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> Run:
@@ -64,6 +68,8 @@ class Attachment:
         self._run, self._first, self._offered = run, first, ""
         self._links = first.directory / ATTACHED_DIRECTORY
         self._ended: RunOutcome | None = None
+        self._reader: threading.Thread | None = None
+        self._endings: attachments.Endings = {}  # which that fills
         try:
             forget_attachment(run)
             self._links.mkdir(0o700, exist_ok=True)
@@ -92,10 +98,28 @@ class Attachment:
         if (prefix := attachments.name_prefix(run)) != self._offered:
             with suppress(OSError):  # the file system may be away for a while
                 if not (run.directory / ENDED_FILE).exists():  # later, it may have had some of them
-                    attachments.note_ended_before(run.directory, _endings_of(self._first))
+                    if (endings := self._read_endings()) is None:
+                        return
+                    attachments.note_ended_before(run.directory, endings)
                 attachments.withdraw(self._first.directory, run)
                 _link(self._links / (prefix + os.urandom(4).hex()), run.directory)
                 self._offered = prefix
+
+    def _read_endings(self) -> attachments.Endings | None:
+        """None until they are read. The launcher must go on meanwhile."""
+        if self._reader is None:
+            self._reader = threading.Thread(
+                target=lambda: self._endings.update(_endings_of(self._first)),
+                name="headrace-endings",
+                daemon=True,
+            )
+            self._reader.start()
+            self._reader.join(READING_S)
+            if self._reader.is_alive():
+                log.warning(
+                    "Waiting for the ledger of %s, to learn which ranks have ended.", self._first.directory
+                )
+        return None if self._reader.is_alive() else self._endings
 
     @property
     def has_asked(self) -> bool:
@@ -154,17 +178,11 @@ def forget_attachment(run: Run) -> None:
 
 
 def _endings_of(first: Run) -> attachments.Endings:
-    """Empty if its ledger cannot be read soon."""
-
-    def read() -> None:
-        with suppress(HeadraceError, OSError):
-            found.append(Ledger.open(first.directory, at_hand=True).endings())
-
-    found: list[attachments.Endings] = [{}]
-    reader = threading.Thread(target=read, name="headrace-endings", daemon=True)
-    reader.start()
-    reader.join(READING_S)
-    return found[-1]
+    endings: attachments.Endings = {}
+    with suppress(HeadraceError, OSError):
+        endings |= {(each.rank, each.incarnation): each.how for each in unfiled_endings(first.directory)}
+        endings |= Ledger.open(first.directory, at_hand=True).endings()
+    return endings
 
 
 def _forget_deleted_runs(links: Path) -> None:

@@ -109,6 +109,11 @@ def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
     return _parse(read_note(_path(run, node)))
 
 
+def unfiled_endings(directory: Path) -> list[LastWords]:
+    """Of all of a run's nodes. Each stays until it is in the ledger, so read that afterwards."""
+    return [words for path in directory.glob("logs/*.ends") for words, _ in _parse(read_note(path))]
+
+
 def _parse(text: bytes) -> list[tuple[LastWords, bool]]:
     lines = _LINE.findall(text)
     boot = _boot() if lines else b""

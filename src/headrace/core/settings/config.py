@@ -18,7 +18,7 @@ MOST_CARDS = 16
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 TOOK_SHORT_STRETCHES = 5  # the last format in which pairs might outlast a held-out stretch
-HeldOutDraw = Literal["digits", "dealt", "lattice", "rank"]
+HeldOutDraw = Literal["digits", "aligned", "dealt", "lattice", "rank"]
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):

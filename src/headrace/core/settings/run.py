@@ -226,6 +226,7 @@ class SettledNote(msgspec.Struct):
     seed: int = -1
     held_out_share: float = -1.0
     ensemble: str = "settings that only a later Headrace can read, so use that version"
+    format: int = migrations.FORMAT
 
 
 def check_settled(run: Run) -> None:

@@ -222,7 +222,11 @@ def read_settings(path: Path) -> dict[str, Any]:
     if "checksum" in fields:
         fields = json.loads(unseal_json(content))
         if "settings" in fields:  # up to format 6, they were all that it held
-            return dict(fields["settings"])
+            settings = dict(fields["settings"])
+            has_stretches = settings.get("held_out_steps", 1) != 1
+            if "format" not in fields and has_stretches and settings.get("held_out_by") == "digits":
+                settings["held_out_by"] = "aligned"  # in format 7, no stretch was moved
+            return settings
     if fields.get("held_out_by") == "digits" and fields.get("held_out_steps", 1) != 1:
         fields["held_out_by"] = "lattice"  # only single steps went by their digits
     if fields.setdefault("held_out_by", "rank") == "member":  # formats 3 and 4 had one name for two draws
@@ -283,12 +287,13 @@ def own_draw(config: Config, noted: Collection[str]) -> HeldOutDraw:
     simulation, training = config.simulation, config.training
     has_stretches = training.held_out_steps > 1
     if not noted:
-        is_of_format_6 = config.run.format == 6 and training.held_out_draw == "digits"
-        return "lattice" if has_stretches and is_of_format_6 else training.held_out_draw
+        if has_stretches and config.run.format in (6, 7) and training.held_out_draw == "digits":
+            return "lattice" if config.run.format == 6 else "aligned"
+        return training.held_out_draw
     if "rank" in noted and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
         return "rank"
-    if set(noted) == {"digits"}:
-        return "digits"
+    if set(noted) <= {"digits", "aligned"}:
+        return "aligned" if "aligned" in noted else "digits"
     return "lattice" if has_stretches or "lattice" in noted else "dealt"
 
 
