@@ -23,3 +23,30 @@ were paired. Its upper half now says which puts belong together, and its lower h
 **The outside judge did not know this rule** (seed 8807, D6). A rank was killed in a target's step, whose receipt said `ring_full`, and the pair was `no_target`. We first took that for the feeder's mistake.
 But a full ring may copy a step as a target, and drop only its own samples. Twin runs show it: where the dead rank's pair is `no_target`, that of a rank which finishes is sent,
 and a step that was not copied gives `target_dropped` in both (`tests/meshes/test_matching.py`). The judge now accepts `no_target` for particles whose target's step was their rank's last, unless it finished.
+
+## Across ranks (N100): designed, not built
+
+Lending between feeders moves the bytes, but a particle lacks the three things that [a mesh's samples](spanning.md) get from their `domain`.
+
+| Needed | A mesh has | Particles today |
+|---|---|---|
+| Whom to ask | The atlas of boxes | An id says nothing about place. |
+| That the neighbour has copied the target's step | One draw for all ranks | Each rank draws for itself, so at a keep rate of 0.1 most targets are not there. |
+| When to stop asking | The cells add up to the domain | A particle that was absorbed looks like one whose rank is late. |
+
+| Option, all on paper | |
+|---|---|
+| Look in the other rings of the same node | Needs the common draw all the same. And whether a fast particle has a target would depend on the job's placement: a new bias. |
+| Ask every lender for the missing ids | One absorbed particle costs 4,096 dials, for each put. |
+| Meet at a home, by a hash of the id | Every feeder talks to every other, or through rows in two hops, and arrivals must be told from a step that may not have been copied. |
+| Ask those who answered last time | It never learns that a particle has gone for good, so it guesses. |
+| **Be told where the particles are, and how far they can go** | Chosen. |
+
+1. `declare(bunch=, match="id", domain=, periodic=, reach=)`, where `reach` is the most cells that a particle moves in `target_after` steps. Each put gives its box's `origin` and `sizes`, even with no rows.
+2. The rank follows `producer/spanning.py`, but owns its own bunches: the common draw, the cover, and its count of rewinds in `box`. The place in the step, which `box` has today, moves to the chunk's head. Python, C, Fortran and the plugin all change.
+3. The feeder matches in its own rank's `Population` first, as now. If rows are left, it makes an assembly whose one tile is the put's box with a halo of `reach` for each target, so that volumes and signatures say when every neighbour has answered.
+4. `WantPieces` gains the missing ids. A lender answers with the rows of those that it has, from a `Population` that it builds once for each step. An id that two boxes have stays unmatched.
+5. The mark, the patience, half a ring and the reasons are unchanged. A dropped piece drops the put, for a partial answer would be this bug again.
+
+A particle that goes beyond `reach` is still unmatched, and `status` already gives that share. With no `domain`, a member of several ranks should then be refused unless it says that particles stay on their ranks, since otherwise the default is still the biased one.
+The traffic is the particles that cross, a few percent. The cost is that a step is copied by all ranks or by none, and that every lender hashes all of its ids. I reckon 350 lines in the feeder, and 150 on the ranks' side.

@@ -52,7 +52,8 @@ The longest step blocked a rank for 26 ms, less its waits for a core, on a busy 
 
 ## The bridge keeps its own way
 
-It does not assemble anything: ADIOS2 gives it any rows of the global array. Each bridge reads its slab with a halo, in about 15 lines. A `domain` would replace those, and cost more:
+It does not assemble anything: ADIOS2 gives it any rows of the global array. Each bridge reads its slab with a halo. Counted, a `domain` would remove 6 lines: `with_halo`, and the two of `_read_mesh` that call it and make the halo into ghosts.
+The 7 lines that share the rows out would stay. It would add at least as many as it removed, for the declaration, an empty put from a bridge with no rows, and a branch for the cases below. So it is not less code, and it would cost more:
 
 - A bridge is restarted by itself, and then has another `HEADRACE_START`. SST also skips other steps for each bridge. Today that costs one slab's tiles, and would then cost every sample that touches it.
 - Moving windows, meshes that change their shape and stacked local blocks work today, and have no domain. So the old way would have to stay beside the new.
