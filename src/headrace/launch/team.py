@@ -16,7 +16,7 @@ from contextlib import suppress
 from headrace.core import memory_files
 from headrace.launch import parent_death
 from headrace.transport.gate import guarded_environment
-from headrace.transport.machine import MEETING_VARIABLE
+from headrace.transport.machine import MEETING_NAME, MEETING_VARIABLE
 
 OPTIONS = ["-P", "-m", "headrace.launch.team"]
 GUARD = ["-P", "-m", "headrace", "guard"]
@@ -48,13 +48,18 @@ def one_trainers_command(command: Sequence[str]) -> tuple[str, ...]:
 def run_team(size: int, command: list[str]) -> int:
     """The exit status of the first trainer to fail, or 0. A kill is taken for the cause of any error."""
     # A file with no name, which nothing can leave behind, and which only this user can open.
-    meeting = f"/proc/{os.getpid()}/fd/{memory_files.create('headrace-team')}"
+    meeting = f"/proc/{os.getpid()}/fd/{(inherited := memory_files.create(MEETING_NAME))}"
     first = int(os.environ.get("LOCAL_RANK", 0)) * size
     shared = guarded_environment()  # a script may start a process group before it calls anything of ours
     shared |= {MEETING_VARIABLE: meeting, "WORLD_SIZE": str(size), "LOCAL_WORLD_SIZE": str(size)}
     argv = [sys.executable, "-I", "-S", parent_death.__file__, str(os.getpid()), *command]
     trainers = [  # each in its own group, so that a signal to this one's reaches it only once
-        subprocess.Popen(argv, env=shared | {"RANK": str(n), "LOCAL_RANK": str(first + n)}, process_group=0)
+        subprocess.Popen(
+            argv,
+            env=shared | {"RANK": str(n), "LOCAL_RANK": str(first + n)},
+            process_group=0,
+            pass_fds=[inherited],
+        )
         for n in range(size)
     ]
 

@@ -18,6 +18,7 @@ from headrace.core.handlers import raise_if_a_handlers, tolerating
 RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 NODES_VARIABLE, RANKS_VARIABLE = "HEADRACE_LOCAL_NODES", "HEADRACE_LOCAL_RANKS"
 MEETING_VARIABLE = "HEADRACE_TEAM_MEETING"  # the file at which a team starts its process group
+MEETING_NAME = "headrace-team-meeting"  # of a launcher's, which is in memory
 # Ours, Open MPI's, MPICH's and Intel MPI's, Cray PALS's, and Slurm's, which is a list such as "8(x3),4".
 RANKS_VARIABLES = (
     RANKS_VARIABLE,

@@ -2,6 +2,7 @@
 
 import math
 import os
+from contextlib import suppress
 from numbers import Integral
 from typing import Any
 
@@ -13,7 +14,7 @@ from torch.distributed.rendezvous import rendezvous
 
 from headrace.core.errors import HeadraceError
 from headrace.transport.gate import guard_pytorch
-from headrace.transport.machine import MEETING_VARIABLE
+from headrace.transport.machine import MEETING_NAME, MEETING_VARIABLE
 
 OLDEST_PYTORCH = "2.11"  # under 2.9, teams of different layouts do not reproduce each other's steps
 
@@ -60,7 +61,7 @@ def _start_group(device: str) -> None:
     size = int(os.environ.get("LOCAL_WORLD_SIZE", 1))
     store: Store
     if meeting := os.environ.get(MEETING_VARIABLE):
-        store, number = FileStore(meeting, size), int(os.environ["RANK"])
+        store, number = FileStore(_way_to(meeting), size), int(os.environ["RANK"])
     elif size > 1:
         prefix = f"team-{os.environ.get('GROUP_RANK')}-{os.environ.get('TORCHELASTIC_RESTART_COUNT')}"
         store = PrefixStore(prefix, next(rendezvous("env://"))[0])
@@ -68,6 +69,21 @@ def _start_group(device: str) -> None:
     else:
         store, number = HashStore(), 0
     dist.init_process_group(backend, store=store, rank=number, world_size=size)
+
+
+def _way_to(meeting: str) -> str:
+    """A rootless container may not open its launcher's descriptors, so each trainer inherits this one."""
+    with suppress(OSError):  # a wrapper may have closed it
+        if os.readlink(own := f"/proc/self/fd/{os.path.basename(meeting)}").startswith(
+            f"/memfd:{MEETING_NAME} "
+        ):
+            return own
+    if meeting.startswith("/proc/") and not os.path.exists(meeting):
+        raise HeadraceError(
+            "This trainer is in a container that closed the file at which its team meets: have the container "
+            "keep open descriptors, or start `headrace run` inside it."
+        )
+    return meeting
 
 
 def _check_pytorch() -> None:
