@@ -1,5 +1,8 @@
 """A stager that is asked to end hands on what it holds."""
 
+from functools import partial
+from unittest.mock import patch
+
 import pytest
 
 from headrace.core.messages import Begin
@@ -8,12 +11,14 @@ from tests.protocol.script import KEEPERS, Run, story
 ROOMY = {"staging": {"reservoir_mb": 50, "held_out_mb": 50}, "waits": {"held_out_share": 0.2}}
 
 
-def end_politely(run: Run, name: str) -> float:
+def end_politely(run: Run, *names: str) -> float:
     """Returns how long that took."""
     began, ready = run.now, []
-    run.site.posts[name].program.leave(lambda: ready.append(True))
-    run.until(f"{name} is ready to end", lambda: ready, within_s=6)
-    run.kill(name)
+    for name in names:
+        run.site.posts[name].program.leave(partial(ready.append, name))
+    for _ in names:
+        run.until("a stager is ready to end", lambda: ready, within_s=6)
+        run.kill(ready.pop())
     return run.now - began
 
 
@@ -69,10 +74,51 @@ def test_it_waits_no_longer_than_lost_after_s_for_stagers_that_take_nothing():
         assert end_politely(run, "stager-1") < 5.3
 
 
-def test_it_ends_at_once_with_the_keepers():
+@pytest.mark.parametrize("fill", [0.6, 1.0])
+def test_a_crowded_taker_is_not_waited_for(fill):
+    with story(homes=(0, 1), put_samples=200) as run:
+        taker, giver = (post.program._shuffler.buffer for post in run.site.of("stager"))
+        with patch.object(type(taker), "fill", property(lambda each: fill if each is taker else 0.3)):
+            run.until("it has a stock", lambda: giver.ready > 50)
+            assert end_politely(run, "stager-1") < 2
+        run.start("stager-1")
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+@pytest.mark.parametrize("put_samples", [12, 200])
+def test_it_loses_nothing_if_the_leader_ends_with_it(put_samples):
+    with story(put_samples=put_samples, **ROOMY) as run:
+        run.wait(3)
+        before = remembered(run)
+        run.kill(run.leader)
+        assert end_politely(run, "stager-1") < 4 and before <= remembered(run)
+        run.start("stager-1")
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_it_hands_on_its_samples_though_no_keeper_is_left():
+    with story(put_samples=200, **ROOMY) as run:
+        run.wait(3)
+        before, shuffler = remembered(run), run.site.posts["stager-1"].program._shuffler
+        run.kill(*KEEPERS)
+        assert shuffler.held_samples and end_politely(run, "stager-1") < 0.5
+        assert not shuffler.held_samples and before <= remembered(run)
+
+
+def test_a_row_that_ends_as_a_whole_hands_its_samples_to_another():
+    with story(homes=(0, 1, 2, 3), group_size=2, put_samples=200) as run:
+        run.wait(3)
+        mates = run.site.posts["stager-1"].program.view.assignment.samples.demand_weights
+        names = [post.name for post in run.site.of("stager") if post.program.view.me in mates]
+        end_politely(run, *names)
+        run.start(*names)
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_it_ends_at_once_when_everything_does():
     with story(put_samples=200) as run:
         run.kill(*KEEPERS)
-        assert end_politely(run, "stager-1") < 0.11
+        assert end_politely(run, "stager-0", "stager-1", "stager-2") < 0.11
 
 
 def test_a_lone_stager_waits_for_no_taker():

@@ -143,7 +143,9 @@ class Handovers:
         ahead = {s for s, wait_s in waits_s.items() if wait_s > stocks.level_s}
         low = (s for s, wait_s in waits_s.items() if wait_s < LOW * stocks.level_s)
         self._low_since = {s: self._low_since.get(s, now) for s in low}
-        if givers:  # these must give all that they have, so they go first
+        if any(statuses[s].samples.is_leaving for s in givers):  # it cannot wait for anybody to run low
+            hungry, ahead = consumers, set()
+        elif givers:  # these must give all that they have, so they go first
             hungry -= ahead
         else:
             hungry &= {s for s, since in self._low_since.items() if now - since >= LOW_FOR_S}

@@ -143,14 +143,12 @@ class Giver(Receiver):
     def has_heirs(self) -> bool:
         return bool(self._heirs)
 
-    def bequeath(self) -> None:
-        """To those of its row that use most samples. Each takes the next pieces when its link is free."""
+    def bequeath(self, takers: list[int]) -> None:
+        """To those of these that use most samples. Each takes the next pieces when its link is free."""
         view = self._view
         assert view.assignment is not None
         weights = view.assignment.samples.demand_weights
-        heirs = nlargest(
-            GIVERS, sorted(weights.keys() & view.members.keys() - {view.me}), weights.__getitem__
-        )
+        heirs = nlargest(GIVERS, takers, lambda taker: weights.get(taker, 0.0))
         if not (heirs and any(each.samples for each in self._reservoirs)):
             return
         eras = [era.number for era in self._reservoirs[0].eras]

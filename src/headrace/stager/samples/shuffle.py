@@ -6,7 +6,8 @@ link breaks before the answer, the event buffer says that it is in doubt.
 
 A stager with no use for its samples, or with more than its share, hands them over to the stagers that the
 leader names. Every answer on a link carries a window, as in TCP, so that a handover waits for room and never
-overflows a buffer.
+overflows a buffer. A stager that is about to end cannot wait. It also hands to its row, and once none of its
+takers has room, its samples take their chances there as new ones do.
 """
 
 import logging
@@ -51,6 +52,7 @@ ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager 
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
 FEW = 8  # samples, which are never too large a stock
+CROWDED_FILL = 0.9  # beyond it, what room is left would take too many round trips to fill
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -180,6 +182,13 @@ class Outlet(Receiver):
         sent = self._unanswered_bytes + BLOCK_OVERHEAD_BYTES * len(self.unanswered)
         return self.has_room and sent < self._window
 
+    @property
+    def may_take_handover(self) -> bool:
+        """Now, or at its next answer."""
+        if self._answered < 0:
+            return not self.down and self._view.clock() < self.waiting_since + STALLED_S
+        return self._window > 0 and not (self.down or self._is_silent)
+
     def send(self, block: Block, *payload: Bytes) -> None:
         assert self._link is not None
         if not self.unanswered:
@@ -255,18 +264,15 @@ class Shuffler:
         return self.buffer.ready + self.buffer.served + self.passing_samples + queued
 
     @property
-    def _free_bytes(self) -> float:
-        return max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
-
-    @property
     def room(self) -> int:
         """As in Taken."""
-        return math.ceil(self._free_bytes / PARTNERS)
+        fill = self.buffer.fill
+        return math.ceil((1 - fill) * self.buffer.capacity / PARTNERS) if fill < CROWDED_FILL else 0
 
     @property
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
-        free = self._free_bytes
+        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
         if level_bytes := self._bytes_for(self._stocking.level_s):
             lacking = max(0.0, level_bytes - self.stock_bytes)
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
@@ -275,6 +281,19 @@ class Shuffler:
     @property
     def has_senders(self) -> bool:
         return bool(self._inlets)
+
+    @property
+    def takers(self) -> list[int]:
+        """The stagers that it may hand samples to."""
+        view = self._view
+        if view.assignment is None:
+            return []
+        named, row = view.assignment.samples.handovers.get(view.me, []), view.assignment.samples.demand_weights
+        return sorted({*named, *row} & view.members.keys() - {view.me}) if view.is_leaving else named
+
+    def find_takers(self) -> list[int]:
+        """Those of them that have not hung up. It dials any to which it has no link."""
+        return [peer for peer in self.takers if not self._outlet(peer).down]
 
     @property
     def crowded(self) -> bool:
@@ -304,9 +323,9 @@ class Shuffler:
     def turn_senders_away(self) -> None:
         for inlet in list(self._inlets.values()):
             inlet.turn_away()
-        for outlet in self._outlets.values():
+        for peer, outlet in list(self._outlets.items()):
             if not outlet.unanswered:  # a new link's first answer says how much room there is
-                outlet.close()
+                self._outlets.pop(peer).close()
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -363,7 +382,7 @@ class Shuffler:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
         view = self._view
         demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
-        consumers = view.assignment.samples.handovers.get(view.me, []) if view.assignment else []
+        consumers = self.takers
         for inlet in list(self._inlets.values()):
             inlet.reopen_window()
             inlet.show_progress()
@@ -469,7 +488,7 @@ class Shuffler:
         view = self._view
         self._shuffle()
         if view.is_leaving and view.assignment and not (view.event_buffer.full or self.buffer.is_busy):
-            self._hand_over(view.assignment.samples.handovers.get(view.me, []), keep_bytes=-1)
+            self._hand_over(self.takers, keep_bytes=-1)
 
     def _reassure_feeders(self) -> None:
         for inlet in list(self._inlets.values()):
@@ -570,7 +589,9 @@ class Shuffler:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
         view = self._view
         while self.buffer.ready and self.stock_bytes > keep_bytes:
-            if not (outlets := [outlet for outlet in map(self._outlet, consumers) if outlet.takes_handover]):
+            outlets = list(map(self._outlet, consumers))
+            overflows = view.is_leaving and not any(each.may_take_handover for each in outlets)
+            if not (outlets := [x for x in outlets if x.takes_handover or (overflows and x.has_room)]):
                 return
             outlet = view.host.random.choice(outlets)
             for draw in self.buffer.surrender(with_arrears=self.stock_bytes == self.buffer.ready_bytes):
