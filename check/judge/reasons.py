@@ -195,6 +195,6 @@ class Causes:
                 return self._was_upset(put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
-            case "fatal_put":
-                return self.put_deaths[key[:4]] >= FATAL_PUT_DEATHS
+            case "fatal_put":  # only this kind's samples get trainers killed: see faults/samples.py
+                return key[3] == "deadly" and self.put_deaths[key[:4]] >= FATAL_PUT_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own

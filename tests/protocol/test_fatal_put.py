@@ -6,10 +6,12 @@ from unittest.mock import patch
 
 import pytest
 
+from headrace.stager.samples import fatal_puts
 from tests.protocol.script import Run, story
 from tests.simulator.training import TrainingLoop
 
 SLOW = {"put_samples": 96, "step_s": 3.0}
+SEVERAL = {"ranks": 3, "put_samples": 32, "step_s": 3.0}  # so that one suspect's trial follows another's
 
 
 @contextmanager
@@ -18,6 +20,7 @@ def poisoned(run: Run, most_deaths: int = 1000):
     compute, earlier, deaths = TrainingLoop._layer, set(run.site.truth.puts), []
     run.until("a rank puts", lambda: run.site.truth.puts.keys() - earlier)
     (put,) = run.site.truth.puts.keys() - earlier
+    run.site.truth.poisoned.add(put)
 
     def compute_or_die(loop, parts, *more):
         if len(deaths) < most_deaths and any(part.span.put == put for part in parts):
@@ -63,3 +66,41 @@ def test_trainers_that_die_whatever_they_are_served_cost_no_put():
         with patch.object(TrainingLoop, "_layer", die):
             run.until("twelve deaths", lambda: len(deaths) == 12, within_s=30)
         assert "fatal_put" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def die_regardless(run: Run, dies_at, most_deaths: int) -> None:
+    """`dies_at` is asked about each batch, with its number in its trainer's life."""
+    compute, batches, deaths = TrainingLoop._layer, Counter(), []
+
+    def compute_or_die(loop, parts, work_s, layer):
+        batches[loop.id] += layer == 1
+        if layer == 1 and dies_at(batches[loop.id]):
+            deaths.append(run.now)
+            return run.site.world.after(0, loop._process.exit)
+        compute(loop, parts, work_s, layer)
+
+    with patch.object(TrainingLoop, "_layer", compute_or_die):
+        run.until("the last death", lambda: len(deaths) >= most_deaths, within_s=200)
+
+
+@pytest.mark.parametrize("homes", [(0,), (0, 0, 1)])
+@pytest.mark.parametrize("fatal_batch", [2, 3, 5])
+def test_trainers_that_always_die_at_a_later_batch_cost_no_put(homes, fatal_batch):
+    with story(homes=homes, **SEVERAL) as run:
+        die_regardless(run, fatal_batch.__eq__, 20)
+        assert "fatal_put" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_trainers_that_die_at_random_cost_no_put():
+    with story(homes=(0,), **SEVERAL) as run:
+        die_regardless(run, lambda _: run.site.world.random.random() < 0.5, 40)
+        assert "fatal_put" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_the_checks_find_a_sound_put_that_is_dropped_for_want_of_a_control(monkeypatch):
+    monkeypatch.setattr(fatal_puts, "REST_GRADIENTS", 0.25)
+    monkeypatch.setattr(fatal_puts.FatalPuts, "note_other_death", lambda *_: None)
+    with story(homes=(0,), **SEVERAL) as run:
+        die_regardless(run, (2).__eq__, 20)
+        with pytest.raises(AssertionError, match="fatal_put"):
+            run.close_and_audit()

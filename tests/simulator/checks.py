@@ -177,7 +177,8 @@ class Checks:
                 for at in map(permutation.priority, indices.tolist())
             )
         if reason == "fatal_put":
-            return len({trainer for _, trainer, died in self._truth.takers[put_id] if died()}) >= 5
+            dead = {trainer for _, trainer, died in self._truth.takers[put_id] if died()}
+            return put_id in self._truth.poisoned and len(dead) >= 5
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         if reason == "thinned":

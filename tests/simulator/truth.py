@@ -64,6 +64,7 @@ class Truth:
         self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
         # Of fresh samples: the trainer, and whether it has died with them.
         self.takers: defaultdict[PutId, list[tuple[Span, int, Callable[[], bool]]]] = defaultdict(list)
+        self.poisoned: set[PutId] = set()  # whoever computes on any sample of these is killed
         self.missed_on: set[int] = set()  # versions on which some gradient was computed in vain
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []

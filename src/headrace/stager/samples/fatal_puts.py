@@ -5,11 +5,15 @@ have died with, one after the other, is a *suspect*. It is served only in *trial
 batch with no other suspect, or two if one would be alone there. A gradient that is applied with any of it
 clears it. If instead trainers die in the trials of three different samples, the rest of it is dropped.
 
-A put has one trial at a time. After a death in one it *rests*, until a gradient without it has been applied
-here, so trainers that die whatever they are served never cost a put. Each stager decides for itself, and a
-handover carries what its giver has found.
+Trainers may also die whatever they are served, so the trials have controls. A put has one trial at a time.
+After a death in one it *rests*: the next goes only to a trainer that has since lived through several batches
+without it, and the last after more of them than the one before. So the two never fall on the same batch of a
+trainer's life. If a trainer dies during a rest, and not in any trial, the trials so far count for nothing.
+
+Each stager decides for itself, and a handover carries what its giver has found.
 """
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 from headrace.core.messages.samples import FATAL_TRIALS
@@ -18,6 +22,7 @@ from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, StoredBlock
 
 MOST_NOTED = 256  # puts. The oldest are forgotten.
+REST_GRADIENTS = 4  # for each trial that has failed
 
 
 @dataclass(slots=True)
@@ -26,10 +31,15 @@ class _Case:
 
     is_retried: bool = False  # it has been served since
     is_suspect: bool = False
-    is_resting: bool = False
+    lived: Counter[int] = field(default_factory=Counter)  # by trainer: gradients applied in this rest
     on_trial: Span | None = None  # the sample that was last tried, after a rest
     is_out: bool = False  # that sample is still in a batch
+    tried_by: int = 0  # the trainer that was served it
     failed: set[int] = field(default_factory=set)  # those samples, by their priorities
+
+    def waits(self, trainer: int) -> bool:
+        """Whether it is too soon for this trainer to have a trial."""
+        return self.is_out or self.lived[trainer] < REST_GRADIENTS * len(self.failed)
 
 
 class FatalPuts:
@@ -40,13 +50,23 @@ class FatalPuts:
     def is_suspect(self, put: PutId) -> bool:
         return bool(self._cases) and put in self._cases and self._cases[put].is_suspect
 
-    def turn(self, put: PutId) -> tuple[bool, int]:
+    def turn(self, put: PutId, trainer: int) -> tuple[bool, int]:
         """Whether its next trial should wait, and how many it has failed."""
         case = self._cases.get(put) or _Case()
-        return case.is_resting or case.is_out, len(case.failed)
+        return case.waits(trainer), len(case.failed)
 
     def is_fatal(self, put: PutId) -> bool:
         return self.is_suspect(put) and len(self._cases[put].failed) >= FATAL_TRIALS
+
+    def note_other_death(self, draws: list[Draw], trainer: int) -> None:
+        """Call it for each batch that a trainer has died with. It speaks for the puts that were not in it."""
+        if any(case.tried_by == trainer for case in self._cases.values()):
+            return
+        held = {draw.span.put for draw in draws if draw.fresh}
+        for put, case in self._cases.items():
+            if case.lived and put not in held and not self.is_fatal(put):
+                case.failed.clear()
+                case.lived.clear()
 
     def note_death(self, draw: Draw) -> None:
         """Call it for each fresh draw that a trainer has died with, once that is counted in its block."""
@@ -54,7 +74,7 @@ class FatalPuts:
         case.is_suspect |= case.is_retried
         if draw.span == case.on_trial:
             case.failed.add(draw.span.lo)
-            case.is_resting, case.on_trial = True, None
+            case.lived, case.on_trial = Counter(), None
         if self.is_fatal(draw.span.put):
             self.named[draw.span.put] = None
 
@@ -71,7 +91,8 @@ class FatalPuts:
 
     def note_handed_over(self, put: PutId, failed: tuple[int, ...]) -> None:
         case = self._case_of(put)
-        case.is_resting |= not case.failed.issuperset(failed)
+        if not case.failed.issuperset(failed):
+            case.lived.clear()
         case.is_suspect, case.failed = True, case.failed.union(failed)
         if self.is_fatal(put):
             self.named[put] = None
@@ -82,13 +103,13 @@ class FatalPuts:
                 del puts[next(iter(puts))]
         return self._cases.setdefault(put, _Case())
 
-    def note_served(self, draws: list[Draw]) -> None:
+    def note_served(self, draws: list[Draw], trainer: int) -> None:
         noted = self._noted_in(draws)
         is_alone = len({draw.span.put for draw, case in noted if case.is_suspect}) == 1
         for draw, case in noted:
             case.is_retried = True
-            if case.is_suspect and is_alone and not (case.is_resting or case.is_out):
-                case.on_trial, case.is_out = draw.span, True
+            if case.is_suspect and is_alone and not case.waits(trainer):
+                case.on_trial, case.is_out, case.tried_by = draw.span, True, trainer
 
     def note_settled(self, draws: list[Draw]) -> None:
         """They are in no batch any more."""
@@ -99,8 +120,12 @@ class FatalPuts:
         for draw, _ in self._noted_in(draws):
             if not self.is_fatal(draw.block.span.put):
                 self._cases.pop(draw.block.span.put, None)
+
+    def note_lived(self, trainer: int) -> None:
+        """A gradient of this trainer's has been applied."""
         for case in self._cases.values():
-            case.is_resting = False
+            if 0 < len(case.failed) < FATAL_TRIALS:
+                case.lived[trainer] += 1
 
     def _noted_in(self, draws: list[Draw]) -> list[tuple[Draw, _Case]]:
         if not self._cases:

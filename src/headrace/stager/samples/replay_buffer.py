@@ -190,6 +190,7 @@ class ReplayBuffer(UnseenBuffer):
 
     def note_death(self, draws: list[Draw], trainer: int) -> None:
         """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
+        self.fatal_puts.note_other_death(draws, trainer)
         for draw in sorted(draws, key=lambda draw: draw.lo):
             block = draw.block
             _count_death(draw, trainer)

@@ -398,6 +398,7 @@ class Trainers(Receiver):
                     self._gate.open()
                 case ev.MarkUsed(draws, version):
                     self._buffer.mark_used(draws, version)
+                    self._buffer.fatal_puts.note_lived(session.trainer)
                     steps = [draw.block.span.put.step for draw in draws if draw.fresh]
                     view.event_buffer.note_kept(self._buffer.reservoir.era_of(version), steps)
                 case ev.ReturnSamples(draws):
