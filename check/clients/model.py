@@ -42,7 +42,7 @@ class Model(torch.nn.Module):
 
     def forward(self, column: int, seconds: float, midway: Callable[[], None] = lambda: None) -> torch.Tensor:
         """The backward pass takes `seconds`, layer by layer, and calls `midway` between two layers."""
-        total: Any = (self.dense * torch.randn(64)).sum()
+        total: Any = (self.dense.nan_to_num(0, 0, 0) * torch.randn(64)).sum()
         for layer, weights in enumerate(self.layers):
             total.register_hook(lambda _: time.sleep(seconds / LAYERS))
             if layer == 1:

@@ -44,6 +44,7 @@ class Training:
         self.exposed = False  # Headrace's own code is running
         self.is_wrong = False  # a step of its optimizer went wrong, and it has not been reloaded since
         self.is_poisoned = False  # its next gradient is not finite
+        self.huge_steps = 0  # so many gradients are finite, but any two of them have a sum that is not
         self.slow_steps, self.slow_s = 0, 0.0
         self.handed: int | None = None  # a checksum of the gradient that the optimizer was last given
         if self.style == "hooked":
@@ -141,6 +142,7 @@ class Training:
             how=how,
             committed=trainer.committed,
             main=trainer.is_main,
+            overflowed=not models.own(self.model.dense).isfinite().all(),
             metrics=trainer.metrics,
             ema=self.mix["ema"]
             and models.crc(value for _, value in sorted(trainer.ema_state_dict().items())),
@@ -163,6 +165,8 @@ class Training:
             self.slow_steps, self.slow_s = order["steps"], order["seconds"]
         elif order["what"] == "nan":
             self.is_poisoned = True
+        elif order["what"] == "overflow":
+            self.huge_steps = order["steps"]
 
     def compute(self, batch: Any) -> torch.Tensor | None:
         """Makes a batch's gradient, and returns its loss; or None, if the batch is to be skipped."""
@@ -200,6 +204,8 @@ class Training:
         loss = self.backward(seconds)
         if odd == "nan":
             models.own(model.layers[0].grad)[:1, 0] = float("nan")
+        if self.huge_steps:
+            self.huge_steps, model.dense.grad[0] = self.huge_steps - 1, 3e38 / len(batch)
         return None if odd == "skip" else loss
 
     def backward(self, seconds: float) -> torch.Tensor:

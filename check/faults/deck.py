@@ -130,8 +130,10 @@ DECKS: dict[str, dict[Fault, float]] = {
 }
 # These are drawn only if `--faults` names them, so that each seed keeps the faults that it has always had.
 ON_REQUEST: dict[str, dict[Fault, float]] = {
-    "samples": {samples.rank_blows_up: 1, samples.deadly_put: 1, samples.rolling_restart: 1},
-    "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1, night.keeper_replaced: 1},
+    "samples": {samples.rank_blows_up: 1, samples.deadly_put: 1, samples.rolling_restart: 1}
+    | {samples.ended_with_the_leader: 1},
+    "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1, night.keeper_replaced: 1}
+    | {night.all_run_out_of_memory: 1, night.weights_overflow: 1},
 }
 
 
@@ -141,9 +143,9 @@ def fits(c: Cluster, fault: Fault) -> bool:
         return False
     if fault is night.all_hang and (c.mix["framework"] or c.mix["team"] or c.mix["interrupts"]):
         return False
-    if fault is samples.deadly_put and c.mix["team"]:
+    if fault in (samples.deadly_put, night.weights_overflow) and c.mix["team"]:
         return False
-    if fault is night.keeper_replaced:
+    if fault in (night.keeper_replaced, samples.ended_with_the_leader):
         return len(c.keepers) > 1
     if fault in DECKS["runs"] or fault.__name__ == "detach_and_attach":
         return bool(c.mix["attached"])

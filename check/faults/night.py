@@ -41,6 +41,30 @@ def notice(c: Cluster) -> None:
         come_back(c, c.trainers)
 
 
+def all_run_out_of_memory(c: Cluster) -> None:
+    """Every trainer is killed at one moment. The stagers have the updates that make their versions again."""
+    if not c.in_step():
+        return
+    with sheltered(c, "C12", c.trainers, "all were killed, and no stager was"), c.crashed(c.trainers):
+        time.sleep(c.random.uniform(0, 2))
+
+
+def weights_overflow(c: Cluster) -> None:
+    """A few updates are not finite, though each gradient is. The run must go back by itself."""
+
+    def undone() -> int:
+        return int(c.seen.status["samples"]["dropped"].get("rolled_back") or 0)
+
+    if len(c.trainers) < 2 or not c.in_step():
+        return
+    before = undone()
+    c.order(c.trainers, "overflow", steps=10)
+    has_gone_back = until(lambda: undone() > before, c.mix["commit_s"] + GAP_S)
+    c.expect(
+        "R2", has_gone_back and c.advances(GAP_S), "the run did not go back from weights that overflowed"
+    )
+
+
 def nodes_gone_for_good(c: Cluster) -> None:
     """Every node that holds the model dies. Another joins, and the run is told not to wait for them."""
     staffed = sorted({trainer.node for trainer in c.trainers})

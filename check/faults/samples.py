@@ -5,6 +5,8 @@ import time
 
 from check.clients.data import ODD_SAMPLES
 from check.cluster.cluster import Cluster
+from check.cluster.roles import Role
+from check.faults.scripts import sheltered
 from check.faults.targets import come_back
 from check.records import now
 
@@ -37,14 +39,15 @@ def deadly_put(c: Cluster) -> None:
     c.order([c.random.choice(c.ranks)], "deadly", steps=1)
     began = last_at = now()
     deaths = 0
-    while now() < min(last_at + QUIET_S, began + LONGEST_S):
-        for trainer in c.trainers:
-            if (path := c.orders / f"doomed.{trainer.life}").exists():
-                c.kill([trainer])
-                path.unlink()
-                deaths, last_at = deaths + 1, now()
-        time.sleep(0.02)
-    asking.unlink()
+    with sheltered(c, "C12", c.trainers, "one put killed trainers, and no stager"):
+        while now() < min(last_at + QUIET_S, began + LONGEST_S):
+            for trainer in c.trainers:
+                if (path := c.orders / f"doomed.{trainer.life}").exists():
+                    c.kill([trainer])
+                    path.unlink()
+                    deaths, last_at = deaths + 1, now()
+            time.sleep(0.02)
+        asking.unlink()
     most = DEATHS_FOR_EACH_TRAINER * max(len(c.trainers), len(c.stagers))
     c.expect("R2", deaths <= most, f"one put has killed {deaths} trainers")
 
@@ -56,8 +59,18 @@ def rolling_restart(c: Cluster) -> None:
     for stager in c.stagers:
         if not c.in_step():
             return
-        with c.down([stager]):
-            c.record("ended politely", node=stager.node)
-            c.send([stager], signal.SIGTERM)
-            c.expect("R2", c.await_exits([stager], 15), f"{stager.life} lives 15 s after a SIGTERM")
-        come_back(c, [stager])
+        _end_politely(c, stager)
+
+
+def ended_with_the_leader(c: Cluster) -> None:
+    """As when a node that has both is shut down."""
+    if len({trainer.node for trainer in c.trainers}) > 1 and c.in_step():
+        _end_politely(c, c.random.choice(c.stagers), c.leader())
+
+
+def _end_politely(c: Cluster, stager: Role, *others: Role) -> None:
+    with c.down(roles := [*others, stager]):
+        c.record("ended politely", node=stager.node)
+        c.send(roles, signal.SIGTERM)
+        c.expect("R2", c.await_exits(roles, 15), f"{stager.life} lives 15 s after a SIGTERM")
+    come_back(c, roles)

@@ -20,6 +20,9 @@ def judge(ev: Evidence) -> None:
         ev.check(
             "C1", kept, f"version {v} was shown as committed, and the final model or the ledger lacks it"
         )
+    for v in {e["v"] for e in ev.events["version"] if e.get("overflowed")}:
+        is_kept = v in shown or v in order or (bool(ev.tally) and ev.survives.get(v, False))
+        ev.check("C1", not is_kept, f"the weights of version {v} had overflowed, and were kept")
     ev.checked["C2"] += len(ev.events["disks were off"])
     live = [e["committed"] for e in ev.events["status"] if e["live"]]
     ev.check(

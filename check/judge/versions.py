@@ -141,6 +141,8 @@ def _needless_restores(ev: Evidence, life: str) -> None:
         restored_at = next((claim["time"] for claim in between if claim["restores"] is not None), None)
         if restored_at is None or b["how"] != "load" or ev.survives[a["v"]]:
             continue
+        if a.get("overflowed"):  # such weights must be undone: see commits.py
+            continue
         excuses = (
             any(a["t"] - 8 < e["t"] < b["t"] for e in hits),
             # It was still blank when the restore was decided, and then got a snapshot that was on its way.

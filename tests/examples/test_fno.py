@@ -55,7 +55,8 @@ def train_with_a_late_joiner_and_a_crash(example, training):
 def crash_undoes_something(run, notes):
     """It need not, if it strikes at the very version that is being committed. Nothing else excuses it."""
     earlier, known = contributors(notes), len(headrace.Ledger.open(run.directory).versions())
-    for name in ("trainer-0", "trainer-1"):
+    stagers = [name for name in run.pids() if name.startswith("stager")]  # with the updates for a replay
+    for name in ("trainer-0", "trainer-1", *stagers):
         os.kill(run.pid(name), signal.SIGKILL)
     until(lambda: len(contributors(notes)) == len(earlier) + 2, "for both to come back")
     # A trainer hears of a version before the ledger's next segment has it.

@@ -81,6 +81,7 @@ Corrupt(r) ==
 
 \* A stager gives a snapshot out only if the trainer has checked it, and its digest is the one on record.
 CanDonate(r) ==
+    /\ replica[r].version >= 0
     /\ Guard("donates_unchecked", Intact(r))
     /\ Guard("donates_off_the_record", replica[r].digest = OnRecord(replica[r].version))
 
@@ -94,6 +95,24 @@ Load(r) ==
                         [version |-> snapshot[1], state |-> snapshot[2], digest |-> snapshot[2]]]
         /\ named' = named \cup {snapshot}
         /\ moves' = IF snapshot[1] < replica[r].version THEN moves \cup {"back"} ELSE moves
+        /\ UNCHANGED <<etcd, keepers, faults>>
+
+\* Its trainer dies, and another takes its place.
+Crash(r) ==
+    /\ Fault("crash") /\ replica' = [replica EXCEPT ![r] = [version |-> -1, state |-> None, digest |-> None]]
+    /\ UNCHANGED <<etcd, keepers, named, moves>>
+
+\* In place of a restore, it loads a checkpoint as the version that had that state, and then applies the updates
+\* since. The leader's offer may be of any age, and so of any commit.
+Replay(r) ==
+    \E n \in 1..Len(commits), v \in 0..Len(log) :
+        LET commit == commits[n] IN
+        /\ "crash" \in Faults
+        /\ Guard("replays_from_another_version", v = commit.version \/ (IsRestore(v) /\ log[v].restores = commit.version))
+        /\ Guard("replays_behind_what_it_held", v >= replica[r].version)
+        /\ replica' = [replica EXCEPT ![r] = [version |-> v, state |-> commit.state, digest |-> commit.state]]
+        /\ named' = named \cup {<<v, commit.state>>}
+        /\ moves' = IF v < replica[r].version THEN moves \cup {"back"} ELSE moves
         /\ UNCHANGED <<etcd, keepers, faults>>
 
 -----------------------------------------------------------------------------
@@ -204,7 +223,7 @@ TakeOver ==
     /\ UNCHANGED <<etcd, replica, named, moves>>
 
 Next ==
-    \/ \E r \in Replicas : Apply(r) \/ Corrupt(r) \/ Load(r)
+    \/ \E r \in Replicas : Apply(r) \/ Corrupt(r) \/ Load(r) \/ Crash(r) \/ Replay(r)
     \/ \E k \in 1..Term : \/ Vote(k) \/ Record(k) \/ Propose(k) \/ Decide(k)
                           \/ TakeSnapshot(k) \/ TakeFirstWeights(k) \/ Enter(k) \/ Commit(k)
                           \/ BeginRestore(k) \/ EndRestore(k)

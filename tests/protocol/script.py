@@ -267,9 +267,16 @@ class Run:
             end.snap()
 
     def lose_every_replica(self) -> None:
-        """The trainers restart, once no stager has the snapshot that they began with any more."""
+        """The trainers restart, once no stager has the snapshot that they began with, or any update."""
         self.wait(2.0)
         self.restart(*(post.name for post in self.site.of("trainer")))
+        self.forget_updates()
+
+    def forget_updates(self) -> None:
+        """As for a model that is too large to have them kept, no replay can stand in for a restore."""
+        for post in self.site.of("stager"):
+            if post.alive:
+                post.program._updates.clear()
 
     def keep_no_means(self) -> None:
         """The present trainers have nothing to hand on if their stagers die with a mean."""

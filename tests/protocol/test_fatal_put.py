@@ -8,6 +8,7 @@ import pytest
 
 from headrace.stager.samples import fatal_puts
 from tests.protocol.script import Run, story
+from tests.simulator.checks import Checks
 from tests.simulator.training import TrainingLoop
 
 SLOW = {"put_samples": 96, "step_s": 3.0}
@@ -98,9 +99,13 @@ def test_trainers_that_die_at_random_cost_no_put():
 
 
 def test_the_checks_find_a_sound_put_that_is_dropped_for_want_of_a_control(monkeypatch):
-    monkeypatch.setattr(fatal_puts, "REST_GRADIENTS", 0.25)
-    monkeypatch.setattr(fatal_puts.FatalPuts, "note_other_death", lambda *_: None)
-    with story(homes=(0,), **SEVERAL) as run:
-        die_regardless(run, (2).__eq__, 20)
-        with pytest.raises(AssertionError, match="fatal_put"):
+    """Every trial is planted on the batch that is served after a trainer's first gradient, its third."""
+    lived = set()
+    monkeypatch.setattr(fatal_puts.FatalPuts, "note_lived", lambda _, trainer: lived.add(trainer))
+    monkeypatch.setattr(fatal_puts._Case, "waits", lambda case, trainer: case.is_out or trainer not in lived)
+    with story(homes=(0,), **SEVERAL | {"compute_s": 0.3}) as run:
+        die_regardless(run, (3).__eq__, 20)
+        with pytest.raises(AssertionError):
             run.close_and_audit()
+        (violation, *_) = Checks(run.site).violations()
+        assert "fatal_put" in str(violation)

@@ -33,6 +33,7 @@ from headrace.core.messages.assignment import (
     SampleOrders,
     VoteTerms,
 )
+from headrace.core.messages.catch_up import Snapshot
 from headrace.core.messages.rows import RowSummary
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.core.stored.records import Phase
@@ -187,6 +188,7 @@ class Broadcaster(Receiver):
         leave_answers: dict[int, LeaveAnswer],
         carry_over_s: float,
         is_saving: bool,
+        replay: Snapshot | None,
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -201,7 +203,7 @@ class Broadcaster(Receiver):
         silent, suspected = membership.silent(now), rounds.suspects
         returning, relieved = rounds.returning(now) if suspected else (), tuple(sorted(rounds.relieved))
         steps_down = rounds.slow_nodes.steps_down()
-        donors = Donors(answering, commit_log.pointer)
+        donors = Donors(answering, commit_log.pointer, replay)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s)
@@ -276,6 +278,7 @@ class Broadcaster(Receiver):
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
                     is_saving=is_saving,
+                    replay=replay,
                     founding=commit_log.pointer.lineage,
                     earlier=commit_log.pointer.earlier,
                     terms=commit_log.pointer.terms,

@@ -618,6 +618,7 @@ class Leader:
                 self._leavers.answers,
                 self._config.staging.carry_over_s,
                 checkpoints.commits.is_under_way,
+                checkpoints.restores.replays.offered,
             )
 
     def _answer(self, link: Link, history: bool) -> None:

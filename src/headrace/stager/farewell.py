@@ -2,8 +2,8 @@
 
 It takes its trainers' batches back and serves no more, and tells those who send it samples to hang up. Its
 unseen samples go to its *takers*: its row, and any that the leader names (keeper/flow/balance.py). Its
-reservoirs go to a few of those (past/sharing.py). It then waits until its records are durable, if most keepers
-are there, since one of them leads or soon will.
+reservoirs go to a few of those (past/sharing.py). It then waits until its records are durable, if most
+keepers are there, since one of them leads or soon will.
 
 It ends at once where there is nobody to take anything: when the run is closing, or both keepers and takers
 have hung up, as they have when a launcher ends everything.

@@ -234,6 +234,7 @@ class Stager(Receiver):
         view, buffer = self.view, self._shuffler.buffer
         view.host.after(TICK_S, self._tick)
         view.make_room_for_held_out(self._shuffler.eval_buffer.wanted_bytes)
+        view.make_room_for_kept(len(self._log.kept.entries))
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         self._shuffler.resize()
         self._warm(has_shrunk)
@@ -273,7 +274,8 @@ class Stager(Receiver):
             nbytes = min(SLACK * min(room, self._shuffler.buffer.nbytes + burst), WARM_STEPS * burst)
             most_bytes = WARM_STEPS * burst * COOL_ABOVE
             if model := view.layout.model:
-                vectors_bytes = (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
+                kept = len(self._log.kept.entries)
+                vectors_bytes = (budget.log_updates + kept + 1 + len(self.trainers.sessions)) * model.nbytes
                 nbytes, most_bytes = nbytes + vectors_bytes, most_bytes + vectors_bytes
             # What the buffers have given up is needed elsewhere, and what a burst's steps needed is not.
             view.memory.cool(int(nbytes if has_shrunk else most_bytes))
@@ -309,6 +311,7 @@ class Stager(Receiver):
         foremost = max(attached, key=lambda each: (each.checked, -each.computed_from), default=None)
         # These are not handed over, so a drain waits for them only if a batch can be made of them here.
         undone = buffer.undone.samples if active and buffer.seen > 1 else 0
+        blank = wanting_snapshot(active, view.facts)
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -377,13 +380,15 @@ class Stager(Receiver):
                     for s in active
                     if 0 <= s.replica.sent < version
                 ),
-                blank=len(wanting_snapshot(active, view.facts)),
+                blank=len(blank),
                 snapshot_source=self._joiner.machine.source,
                 passes_on=self._donor.machine.passes_on,
                 catching_up=bool(view.catch_up_from.recent()),
                 fetches_last=self.trainers.last_checkpoint.holds_up_the_close,
                 failed=tuple(self._log.failed),
                 room=view.budget.unchecked_updates,
+                kept=self._log.for_a_replay(view.facts),
+                blank_after=min((each.replica.furthest for each in blank), default=-1),
             ),
             samples=SampleStatus(
                 unseen=self._shuffler.held_samples + undone

@@ -16,6 +16,7 @@ from headrace.core.messages.testimony import Testimony, Witnesses
 from headrace.core.monitoring.trace import Recorder
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import (
+    KEPT_OVERHEAD_BYTES,
     LARGE_BYTES,
     USUAL_NODE_BYTES,
     Models,
@@ -180,6 +181,10 @@ class View:
         if nbytes > max(self._models.held_out_bytes, self.budget.held_out_bytes):
             self.make_room_for(Models(held_out_bytes=nbytes))
 
+    def make_room_for_kept(self, updates: int) -> None:
+        if (nbytes := updates * (self._models.vector_bytes + KEPT_OVERHEAD_BYTES)) > self._models.kept_bytes:
+            self.make_room_for(Models(kept_bytes=nbytes))
+
     def adopt(self, assignment: Assignment, layout: Layout) -> None:
         moved = layout.epoch != self.layout.epoch
         if moved:
@@ -188,7 +193,7 @@ class View:
             self.group = next(g for g, group in enumerate(layout.groups) if self.members[self.me] in group)
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.
-            self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
+            self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes, kept_bytes=0))
         left_out, before = (assignment.round.suspected, assignment.round.relieved), self.assignment
         if before and before.term != assignment.term:
             self.steps_down = before.round.steps_down.get(self.me, 0)

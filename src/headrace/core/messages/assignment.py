@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Natural, Seconds
 from headrace.core.messages.base import Message
+from headrace.core.messages.catch_up import Snapshot
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
 from headrace.core.stored.eras import Past
@@ -81,6 +82,7 @@ class RecoveryOrders(Struct, array_like=True):
     earlier: tuple[EarlierRun, ...] = ()  # these two are as in CommitPointer
     terms: tuple[TermStart, ...] = ()
     is_saving: bool = False  # a checkpoint is on its way to being committed
+    replay: Snapshot | None = None  # the checkpoint, as an earlier version: see protocol/recovery/replays.py
 
 
 class RunWeights(Struct, frozen=True, array_like=True):

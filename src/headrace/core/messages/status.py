@@ -139,6 +139,8 @@ class CatchUpStatus(Struct, array_like=True, gc=False):
     fetches_last: bool = False  # see stager/training/last_checkpoint.py
     failed: tuple[int, ...] = ()  # see FailedDonors
     room: Natural = 2  # for so many updates that another node has yet to check
+    kept: tuple[int, ...] = ()  # its other updates since the last commit, while the run has no replica
+    blank_after: int = -1  # one of the `blank` has never held a later version than this
 
 
 class SampleStatus(Struct, array_like=True, gc=False):

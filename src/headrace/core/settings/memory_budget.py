@@ -31,6 +31,7 @@ STAGER_VECTORS, TRAINER_VECTORS = 4, 2
 STAGER_STATES, TRAINER_STATES = 1, 2
 
 LEAST_UPDATES, MOST_UPDATES = 2, 256  # in the log
+MOST_KEPT_UPDATES, KEPT_OVERHEAD_BYTES = 8192, 4096  # beside the log, for a replay; and the objects of each
 JOINING_UPDATES = 16  # however large they are, a joiner needs those made while its snapshot travels
 LOG_BYTES, HELD_OUT_BYTES = 256 * MB, 64 * MB  # unless that is more than a sixteenth
 HELD_OUT_SHARE = 1 / 3  # of the samples' memory: the most that large held-out ones get beyond that
@@ -58,6 +59,7 @@ class Models(NamedTuple):
     followed_bytes: int = 0  # the stager's copies of their weights, for followers
     held_out_bytes: int = 0  # what enough held-out samples to score them on would take
     sample_bytes: int = 0  # the largest that has come, if it is large and there is a limit
+    kept_bytes: int = 0  # the updates that are kept for a replay
 
     @property
     def nbytes(self) -> int:
@@ -74,6 +76,7 @@ class Budget(NamedTuple):
     log_updates: int
     backlog_updates: int  # the most that are held for one trainer that is paused or joining
     error: str  # why these models do not fit
+    kept_updates: int = 0  # the most beside the log: see protocol/recovery/kept_updates.py
 
     @property
     def unchecked_updates(self) -> int:
@@ -160,7 +163,11 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     # Trainers that are behind may have up to half of what is spare.
     affordable = LEAST_UPDATES + int(max(0, limit - least) / 2 / vector / max(1, models.trainers))
     backlog = min(max(log, JOINING_UPDATES), affordable)
-    left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
+    # As much again as the log may have, or else one update, but only a quarter of what is spare.
+    kept_each = vector + KEPT_OVERHEAD_BYTES
+    kept_bytes = log_bytes if config.training.update_log_mb else max(log_bytes, min(kept_each, aim / 16))
+    kept_updates = min(MOST_KEPT_UPDATES, int(min(kept_bytes, max(0, limit - least) / 4) / kept_each))
+    left = aim - taken - settled - models.trainers * backlog * models.vector_bytes - models.kept_bytes
     sample, sizes = models.sample_bytes, (unseen, reservoir * replays, held_out * holds_out)
     left -= PASSING_SAMPLES * sample + sum(max(0.0, sample - size) for size in sizes if size)
     least_open = SAMPLE_OVERHEAD * max(LEAST_SAMPLE_BYTES, open_buffers * sample)
@@ -178,7 +185,8 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
     error = _too_large(config, least, limit, models) if least > limit else ""
     times = 1 + max(0.0, min(beside_followers, beside_batches)) / max(1.0, settled)
-    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), *rooms, times
+    budget = Budget(unseen or each, reservoir or each, held_out, log, backlog, error, kept_updates)
+    return budget, *rooms, times
 
 
 def batch_copies(outstanding: int) -> int:

@@ -20,6 +20,7 @@ from headrace.core.stored.records import CommitPointer, Decision
 from headrace.core.transfer.chunks import MAX_FILE_BYTES, WHOLE
 from headrace.core.transfer.files import transfer_time_s
 from headrace.protocol.effects import Buffer
+from headrace.protocol.recovery.kept_updates import Entry, KeptUpdates
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts, StatusChanged
 
@@ -156,7 +157,8 @@ class UpdateLog:
     """
 
     def __init__(self) -> None:
-        self.entries: dict[int, tuple[Decision, Buffer, int]] = {}  # by version, with the token
+        self.entries: dict[int, Entry] = {}  # by version
+        self.kept = KeptUpdates()
         self.newest_run = (1, 0)  # the newest unbroken run of versions, first and last
         self.older: list[int] = []  # the recent versions that it has from before that run
         self._our_turns: set[int] = set()  # the versions in the log that it is our turn to keep
@@ -164,10 +166,21 @@ class UpdateLog:
         self._source: int | None = None  # the donor that it is fetching from
         self._retry_at = 0.0
 
+    def find(self, version: int) -> Entry | None:
+        return self.entries.get(version) or self.kept.entries.get(version)
+
+    def for_a_replay(self, run: RunFacts) -> tuple[int, ...]:
+        """See `CatchUpStatus.kept`."""
+        if run.assignment is None or run.assignment.recovery.has_replica:
+            return ()
+        versions = self.entries.keys() | self.kept.entries.keys()
+        return tuple(sorted(each for each in versions if run.committed < each < self.newest_run[0]))
+
     def step(self, event: LogEvent, run: RunFacts, now: float) -> LogEffects:
         match event:
             case UpdateCame(decision, vector, token):
                 self.entries.setdefault(decision.version, (decision, vector, token))
+                self.kept.note_arrival(decision.version, run)
                 if _is_our_turn(decision.version, run):
                     self._our_turns.add(decision.version)
                 return [PassUpdatesOn()]
@@ -185,6 +198,7 @@ class UpdateLog:
                 return self._end_transfer()
             case LogOutdated():
                 self.entries, self._our_turns, self.newest_run, self.older = {}, set(), (1, 0), []
+                self.kept = KeptUpdates()
         return []
 
     def _trim(self, waited_for: int, room: int, run: RunFacts) -> None:
@@ -196,7 +210,7 @@ class UpdateLog:
         needed.update(filter(run.vote.is_unchecked, sorted(self.entries)[-room:]))
         spare = sorted(self.entries.keys() - needed, key=lambda each: (each in self._our_turns, each))
         for version in spare[: max(0, len(self.entries) - run.budget.log_updates)]:
-            del self.entries[version]
+            self.kept.offer(version, self.entries.pop(version), run)
             self._our_turns.discard(version)
         first = last = newest[-1]
         while first - 1 in self.entries:
@@ -216,7 +230,8 @@ class UpdateLog:
         effects = self._end_transfer() if is_gone or polled.stalled else []
         if self._source or not (lacks and donor and donor in run.members) or now < self._retry_at:
             return effects
-        last = min((version for version in self.entries if version > lacks), default=run.version + 1) - 1
+        at_hand = chain(self.entries, self.kept.entries)
+        last = min((version for version in at_hand if version > lacks), default=run.version + 1) - 1
         self._source, self._retry_at = donor, now + run.assignment.heartbeat_s
         return [*effects, AskDonor(donor, WantUpdates(lacks, last), transfer_time_s(run.model.nbytes))]
 
@@ -309,10 +324,9 @@ class Joiner:
             saving_s = transfer_time_s(wanting[0].model.nbytes) - transfer_time_s(0)
             self.phase = AskingDonor(donor)
             return [AskDonor(donor, request, self._timeout_s + saving_s)]
-        if donor == KEEPER and assignment.recovery.checkpoint:
-            self.phase = FetchingSnapshot(
-                KEEPER, Snapshot(assignment.recovery.checkpoint, run.version, assignment.state)
-            )
+        if donor == KEEPER and (file := assignment.recovery.checkpoint):
+            snapshot = assignment.recovery.replay or Snapshot(file, run.version, assignment.state)
+            self.phase = FetchingSnapshot(KEEPER, snapshot)
             return [FetchFromKeeper(self.phase.snapshot), StatusChanged()]
         return []
 
@@ -332,8 +346,10 @@ class Donors:
     tree in which every link carries at most two copies, all at the same time.
     """
 
-    def __init__(self, statuses: dict[int, Status], pointer: CommitPointer) -> None:
-        self._statuses, self._pointer = statuses, pointer
+    def __init__(
+        self, statuses: dict[int, Status], pointer: CommitPointer, replay: Snapshot | None = None
+    ) -> None:
+        self._statuses, self._pointer, self._replay = statuses, pointer, replay
         self._updates: Counter[int] = Counter()
         self._snapshots = Counter(
             s.catch_up.snapshot_source for s in statuses.values() if s.catch_up.snapshot_source is not None
@@ -347,7 +363,11 @@ class Donors:
         """0 if nobody has it, or only a snapshot may be in reach; None if those that have it are busy."""
         lacks, failed = asker.catch_up.lacks, asker.catch_up.failed
         donor = self._pick(
-            lacks, lambda s: _has(s, lacks) and s.catch_up.lacks != lacks, mates, self._too_old(asker), failed
+            lacks,
+            lambda s: has_update(s, lacks) and s.catch_up.lacks != lacks,
+            mates,
+            self._too_old(asker),
+            failed,
         )
         has_untried = donor in failed and any(
             s.node.replicas and s.stager not in failed for s in self._statuses.values()
@@ -355,9 +375,10 @@ class Donors:
         return 0 if has_untried and self._too_old(asker) == 0 else donor
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
-        """0 for the checkpoint, if that is the current state and no trainer has it yet."""
+        """0 for the checkpoint, if that is the current state and no trainer has it yet, or for a replay."""
         decision, commit = self._pointer.decision, self._pointer.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
+        saved = can_load(asker, self._replay) if self._replay else saved
         version = decision.version if decision else -1
         source, failed = self._statuses.get(asker.catch_up.snapshot_source or 0), asker.catch_up.failed
         if (source and failed[-1:] != (source.stager,)) or asker.catch_up.snapshot_source == 0:
@@ -422,6 +443,11 @@ class Donors:
         return donor
 
 
-def _has(status: Status, version: int) -> bool:
+def can_load(status: Status, snapshot: Snapshot) -> bool:
+    """Whether a trainer there needs one, and this would not take it back (I12)."""
+    return status.catch_up.blank > 0 and status.catch_up.blank_after <= snapshot.version
+
+
+def has_update(status: Status, version: int) -> bool:
     first, last = status.catch_up.log
-    return first <= version <= last or version in status.catch_up.older
+    return first <= version <= last or version in status.catch_up.older or version in status.catch_up.kept

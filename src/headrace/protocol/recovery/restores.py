@@ -5,7 +5,8 @@ begun while a commit is on its way into the commit pointer, and a snapshot from 
 committed, so neither can overtake the other (C4, C5). A replica that is only absent is waited for
 (absences.py). If trainers are left that can no longer be brought up to date, what they hold is committed
 first, so that the restore undoes only the versions that they lack (I20). So is a replica's copy of the
-version before one that nobody can confirm.
+version before one that nobody can confirm. And if new trainers can make the lost versions again, they do that
+instead (replays.py).
 """
 
 import logging
@@ -18,6 +19,7 @@ from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.absences import Absences
 from headrace.protocol.recovery.commits import Commits
+from headrace.protocol.recovery.replays import Replays
 from headrace.protocol.recovery.schedule_events import (
     LookUpDigest,
     Outlook,
@@ -61,7 +63,8 @@ class Restores:
         self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
         self._ruined_at = now.awake  # when that was first said of a checkpoint
         self.lacks_after: int | None = None  # see LeaderReach
-        self.phase = RestorePhase.NONE
+        self.phase, self.replays = RestorePhase.NONE, Replays(commit_log)
+        self._is_needed = False  # as in `note_donors`
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
@@ -72,6 +75,7 @@ class Restores:
 
     def note_donors(self, has_donors: bool, is_needed: bool, now: Instant) -> None:
         """`is_needed` if a trainer, or the close, is waiting for the current version's state."""
+        self._is_needed = is_needed
         if has_donors or not is_needed:
             self._replica_seen_at, self._salvaged, self._on_their_way = now.awake, set(), set()
         if has_donors:
@@ -90,6 +94,7 @@ class Restores:
             self._commits.is_ruined(outlook),
         )
         donors = self._commits.donors(statuses)
+        self.replays.review(statuses, self._may_replay and not (donors or ruined or self._commits.is_missing))
         # I20: a state that is far behind can be saved only once its digest has been read from the ledger.
         if not donors and (unknown := self.unknown_digest(statuses)) and self._absences.is_patient:
             self._replica_seen_at = now.awake
@@ -105,6 +110,7 @@ class Restores:
         if (
             any(not each.is_stuck for each in awaited)  # I20: it is only busy
             or self._is_catching_up(statuses)
+            or self.replays.offered
         ):
             self._replica_seen_at = now.awake
         self._spare_latecomers(statuses, now)
@@ -144,6 +150,10 @@ class Restores:
             return []
         return self._begin_restore(now)
 
+    @property
+    def _may_replay(self) -> bool:
+        return self._absences.is_patient and not self._rounds.is_stuck
+
     def _may_be_retrained(self, now: Instant) -> bool:
         earlier = self._commit_log.pointer.history[:-1]
         is_asked = self._commits.pauses_rounds or any(each.held_for == "retrain" for each in earlier)
@@ -160,10 +170,11 @@ class Restores:
         return is_spared
 
     def _is_catching_up(self, statuses: list[Status]) -> bool:
-        """Whether a trainer is being sent updates, or can have a snapshot that a stager has kept."""
+        """Whether a trainer is fetching or applying updates, or can have a snapshot that a stager kept."""
         parts = [status.catch_up for status in statuses]
         return self._absences.is_patient and (
             any(each.lacks and each.catching_up for each in parts)
+            or any(not state for each in parts for _, state in each.behind)
             or (any(each.blank for each in parts) and any(each.passes_on for each in parts))
         )
 
@@ -246,6 +257,13 @@ class Restores:
         ):
             self.phase = RestorePhase.NONE
             return []
+        # I20: no version is undone that can be made again.
+        if self._may_replay and self.replays.has_updates(statuses):
+            start = self.replays.begin(statuses)
+            if start or not self._is_needed:  # or its trainer has died meanwhile, and the next may do it
+                self.phase, self._replica_seen_at = RestorePhase.NONE, now.awake
+                text = f"No trainer holds version {version}; making it again from checkpoint {checkpoint}"
+                return [Notice(logging.WARNING, text)] if start else []
         self.phase = RestorePhase.DECIDING
         why, first = "Nobody can confirm" if rounds.is_stuck else "No trainer holds", rounds.disputes.upheld
         if rounds.vote.is_split or first:

@@ -288,7 +288,10 @@ class Shuffler:
         view = self._view
         if view.assignment is None:
             return []
-        named, row = view.assignment.samples.handovers.get(view.me, []), view.assignment.samples.demand_weights
+        named, row = (
+            view.assignment.samples.handovers.get(view.me, []),
+            view.assignment.samples.demand_weights,
+        )
         return sorted({*named, *row} & view.members.keys() - {view.me}) if view.is_leaving else named
 
     def find_takers(self) -> list[int]:

@@ -173,9 +173,9 @@ class DonorLinks(Receiver):
         self._trainers.step(ask.session, SaveWanted(request, room))
 
     def _send_updates(self, link: Link, wanted: WantUpdates) -> None:
-        entries, version, nbytes = self._log.entries, wanted.first, 0
-        while version in entries and version <= wanted.last and nbytes < FETCH_BYTES:
-            decision, vector, _ = entries[version]
+        version, nbytes = wanted.first, 0
+        while (entry := self._log.find(version)) and version <= wanted.last and nbytes < FETCH_BYTES:
+            decision, vector, _ = entry
             link.send(LoggedUpdate(checksum(vector), decision), vector)
             version, nbytes = version + 1, nbytes + vector.nbytes
         self._view.load.note("out", nbytes, self._view.version)

@@ -313,10 +313,10 @@ class Trainers(Receiver):
             self.step(session, served)
 
     def send_updates(self) -> None:
-        view, entries = self._view, self._log.entries
+        view = self._view
         for session in self.sessions.values():
-            while (version := session.next_update(view.facts)) and version in entries:
-                decision, vector, token = entries[version]
+            while (version := session.next_update(view.facts)) and (entry := self._log.find(version)):
+                decision, vector, token = entry
                 self.step(session, ev.UpdateAtHand(decision, vector, view.memory.locate(vector), token))
                 self._on_update_sent()
 
