@@ -164,6 +164,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "fields": _fields(seed),
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
+        "overflows": False,  # a step hook that the fault `weights_overflow` needs
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process
     }

@@ -49,10 +49,10 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | The trainers' pace | The three mid-size cases gain 1.06 to 1.17, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. A late mean was not tried. | [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `join_ratio` for small tiles, and `put_ratio` at 64 KB. `shared`, particles and a moving window are not built. | [spanning](spanning.md), [from C](spanning-from-c.md) |
-| Failures in the night | Fatal samples undo versions, and kill 8 trainers for a target of 4. Keeping the updates since the last commit was not tried. | [bad samples](bad-samples.md), [leaving politely](leaving-politely.md) |
+| Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. Its clause for `fatal_put`, like the simulator's, asks only for five deaths, and would pass N150. | [the last checks](last-checks.md) |
+| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. | [the last checks](last-checks.md) |
 | Size | `src/` has 97,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.

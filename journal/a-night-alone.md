@@ -78,4 +78,4 @@ The 3.5 line changed the form to `unix:NAME` in 3.5.10, together with the same u
 ## In the outside check
 
 The deck `night` has a hang of all trainers, a notice, and nodes that are gone for good. It is drawn only by name, so no seed has changed.
-It has no overflow: the judge would take that restore for a live trainer's lost version, and the benchmark's judge covers it.
+It also kills all trainers at once, which must undo nothing, and makes the weights overflow, by a step hook. Gradients near the largest float were tried first, and were refused. Each trainer records whether its weights are finite, and the judge requires that just those versions are undone.

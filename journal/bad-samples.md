@@ -54,6 +54,22 @@ Three trials are needed, where two would have given a lone trainer the target of
 
 **Both targets are missed, and no rule about samples can meet them here.** The shuffle brings the put to every node in one round: the first four deaths came within 1.0 s in every run. That is the whole allowance of deaths, and every replica.
 
-What would:
-- **For the versions:** load the last checkpoint, and apply the stagers' log of updates to it. The log already holds 256 updates of a small model. It changes when the leader restores (`protocol/recovery/restores.py`), needs a bound in case an update is what kills, and changes every test that counts on a restore. It was not tried.
+What would, as it seemed then ([the first has been built since](replaying-updates.md)):
+- **For the versions:** load the last checkpoint, and apply the stagers' log of updates to it. The log already holds 256 updates of a small model. It changes when the leader restores (`protocol/recovery/restores.py`), needs a bound in case an update is what kills, and changes every test that counts on a restore.
 - **For the deaths:** tell all stagers of a suspect at the first death, and try it on one. That still leaves the first wave, and would hold back all recent puts whenever two trainers are killed together. It was not tried.
+
+## Trainers that die anyway
+
+A put's rest ended at the first applied gradient, and its trial was the next batch. So trainers that always died at their second batch, as when Adam's moments fill the memory, failed every trial, and sound puts were dropped (N150). Both judges passed that, as they asked only for five deaths. They now also ask that the harness poisoned the put.
+
+| Rule | |
+|---|---|
+| A longer rest, of a fixed length | It only moves the batch at which trainers must die to fool it. |
+| Count a death once a later trainer has outlived it | A trial on an old trainer would wait for hours. |
+| A rest before the first trial too | Two deaths by chance would idle a run of one rank until its next step. |
+| **The second trial goes to a trainer with 4 gradients since the last death, and the third to one with 8. A death outside a trial voids the count.** | Chosen. No fixed batch can fail both, and a sick trainer beside a sound one never gets them. |
+
+If trainers die at random in a share p of their batches, a sound suspect is dropped with a chance of about p^3 (1 - p)^12, which is at most 0.0006. That is worked out, and not measured.
+With 25 real trainers that die at their second batch, 0 of 2,048 samples were dropped as `fatal_put`, in one run. A single sample that three trainers die with is still dropped as `fatal`, with no control.
+
+The simulator's trainers did not show the old bug at any of eight sizes, since there a first trial fell on a first batch. The story that shows the judge's new clause therefore plants the trials on the fatal batch.

@@ -27,9 +27,22 @@ With `--faults rolling_restart`, one stager in eight ran into the bound and lost
 - A receiver's window is what it lacks of an even stock, and under overload arrears are no part of the stock. So they had no window. An answer now also gives the free room, which a leaving stager goes by.
 - Handovers moved one window a tick, which was about 300 small samples a second. A leaving stager now sends at each answer, and 2,000 took under 0.3 s.
 
+## The rest of that loss (N143), and a leader that ends too (N152)
+
+One stager in eight still ran into the bound, and lost 1,726 samples. It was not slow: it sent nothing. Handovers went only to a buffer under half full, and under overload feeders keep it fuller than that. A story with a taker that is 0.6 or wholly full failed the same way.
+
+| Option | |
+|---|---|
+| Fill buffers nearly to the top | Feeders have no window, so they take whatever room the trainers make. |
+| The stager drops what does not fit | Those samples would have no chance, and the taker's own would all be kept. |
+| **Fill those with room first, and then overflow them** | Chosen. The buffer's usual lottery picks among both stagers' samples, and reports the rest as `buffer_full`. |
+
+A stager with no link to a relay ended at once, to keep a launcher's ending quick, and a change of leader looked the same. It now hands to its own row, for which it needs no leader.
+It holds an idle link to each keeper, and gives up only when all keepers and all takers have hung up.
+At first it did not wait for its records unless most keepers were there. The outside check then ended a second keeper while the first was starting again, and 100 samples were `lost`. With real processes it ended 0.6 s after it and the leader had SIGTERM, and lost nothing (one run).
+
 ## Left open
 
-- **The check still finds a loss.** Run again after those two changes, with two stagers of `unseen_mb = 16` and three crowded cores, one stager in eight again ran into the bound, and lost 1,726 samples. The likely cause is that the other's buffer was over half full, so that it had no room and was not paired. That is not proved. The next thing to try is to let a leaving stager fill buffers nearly to the top (`HUNGRY_FILL` in `keeper/flow/balance.py` and `Shuffler.room`).
-- What does not fit in half of the others' buffers, or does not get there in time, is `lost` as before. So is everything if the leader falls meanwhile.
+- What does not get there in time is `lost`. So are the drops that it has yet to record, if no keeper leads by then.
 - Samples that a retrain has undone, and that wait to be served again, do not move.
 - The leader still declares the stager lost, so `status` mentions it for a minute.

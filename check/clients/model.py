@@ -60,6 +60,13 @@ class Model(torch.nn.Module):
         return optimizer, LambdaLR(optimizer, [lambda _: 1.0, lambda n: 1 / (1 + n / 100)])
 
 
+def overflow_if_huge(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    """A step hook. It goes by the update alone, so every replica overflows at the same version."""
+    (dense,) = optimizer.param_groups[1]["params"]
+    if optimizer.state[dense]["exp_avg"][0] > HUGE:
+        dense.data[0] = torch.inf
+
+
 def own(tensor: Any) -> Any:
     return tensor.to_local() if hasattr(tensor, "to_local") else tensor
 

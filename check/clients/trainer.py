@@ -44,11 +44,13 @@ class Training:
         self.exposed = False  # Headrace's own code is running
         self.is_wrong = False  # a step of its optimizer went wrong, and it has not been reloaded since
         self.is_poisoned = False  # its next gradient is not finite
-        self.huge_steps = 0  # so many gradients are finite, but any two of them have a sum that is not
+        self.huge_steps = 0  # so many gradients make the weights overflow
         self.slow_steps, self.slow_s = 0, 0.0
         self.handed: int | None = None  # a checksum of the gradient that the optimizer was last given
         if self.style == "hooked":
             self.optimizer.register_step_pre_hook(self.see_gradient)
+        if self.mix["overflows"]:
+            self.optimizer.register_step_post_hook(models.overflow_if_huge)
 
     def build(self) -> Any:
         return models.Model(self.mix["rows"], self.mix["columns"])
@@ -205,7 +207,7 @@ class Training:
         if odd == "nan":
             models.own(model.layers[0].grad)[:1, 0] = float("nan")
         if self.huge_steps:
-            self.huge_steps, model.dense.grad[0] = self.huge_steps - 1, 3e38 / len(batch)
+            self.huge_steps, model.dense.grad[0] = self.huge_steps - 1, models.HUGE**2
         return None if odd == "skip" else loss
 
     def backward(self, seconds: float) -> torch.Tensor:

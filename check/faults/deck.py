@@ -143,7 +143,9 @@ def fits(c: Cluster, fault: Fault) -> bool:
         return False
     if fault is night.all_hang and (c.mix["framework"] or c.mix["team"] or c.mix["interrupts"]):
         return False
-    if fault in (samples.deadly_put, night.weights_overflow) and c.mix["team"]:
+    if fault is night.weights_overflow:
+        return bool(c.mix["overflows"]) and not (c.mix["team"] or c.mix["int8"])
+    if fault is samples.deadly_put and c.mix["team"]:
         return False
     if fault in (night.keeper_replaced, samples.ended_with_the_leader):
         return len(c.keepers) > 1

@@ -6,7 +6,7 @@ import time
 from check.cluster.cluster import Cluster
 from check.faults.disks import spoil_disk
 from check.faults.processes import send_to_etcd
-from check.faults.scripts import sheltered
+from check.faults.scripts import replayed, sheltered
 from check.faults.targets import come_back, must_go_on
 from check.records import until
 
@@ -45,20 +45,20 @@ def all_run_out_of_memory(c: Cluster) -> None:
     """Every trainer is killed at one moment. The stagers have the updates that make their versions again."""
     if not c.in_step():
         return
-    with sheltered(c, "C12", c.trainers, "all were killed, and no stager was"), c.crashed(c.trainers):
+    with replayed(c, "all were killed, and no stager was"), c.crashed(c.trainers):
         time.sleep(c.random.uniform(0, 2))
 
 
 def weights_overflow(c: Cluster) -> None:
-    """A few updates are not finite, though each gradient is. The run must go back by itself."""
+    """A finite gradient makes a weight infinite on every replica. The run must go back by itself."""
 
     def undone() -> int:
         return int(c.seen.status["samples"]["dropped"].get("rolled_back") or 0)
 
-    if len(c.trainers) < 2 or not c.in_step():
+    if not c.in_step():
         return
     before = undone()
-    c.order(c.trainers, "overflow", steps=10)
+    c.order(c.trainers, "overflow", steps=2)
     has_gone_back = until(lambda: undone() > before, c.mix["commit_s"] + GAP_S)
     c.expect(
         "R2", has_gone_back and c.advances(GAP_S), "the run did not go back from weights that overflowed"

@@ -6,7 +6,7 @@ import time
 from check.clients.data import ODD_SAMPLES
 from check.cluster.cluster import Cluster
 from check.cluster.roles import Role
-from check.faults.scripts import sheltered
+from check.faults.scripts import replayed
 from check.faults.targets import come_back
 from check.records import now
 
@@ -39,7 +39,7 @@ def deadly_put(c: Cluster) -> None:
     c.order([c.random.choice(c.ranks)], "deadly", steps=1)
     began = last_at = now()
     deaths = 0
-    with sheltered(c, "C12", c.trainers, "one put killed trainers, and no stager"):
+    with replayed(c, "one put killed trainers, and no stager"):
         while now() < min(last_at + QUIET_S, began + LONGEST_S):
             for trainer in c.trainers:
                 if (path := c.orders / f"doomed.{trainer.life}").exists():

@@ -22,6 +22,14 @@ def sheltered(c: Cluster, promise: str, trainers: list[Role], why: str) -> Itera
     c.record("sheltered", promise=promise, began=began, lives=lives, why=why)
 
 
+def replayed(c: Cluster, why: str) -> contextlib.AbstractContextManager[None]:
+    """Trainers may die meanwhile, and nothing may be undone, in a mix whose updates fit in the stagers."""
+    if c.mix["short_log"] or c.mix["rows"] > 1:
+        return contextlib.nullcontext()
+    c.commits()  # an earlier fault may have ended the stagers that had them
+    return sheltered(c, "C12", c.trainers, why)
+
+
 def own_doing(c: Cluster) -> None:
     """A trainer spoils its weights, or leaves its loop for a moment; a rank goes back, or puts wrongly."""
     for roles in (c.trainers, c.ranks):

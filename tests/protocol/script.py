@@ -8,7 +8,7 @@ The processes are keeper-0 to keeper-2, stager-N, trainer-N, feeder-0 and rank-0
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -328,12 +328,14 @@ def story(
     keepers: int = 3,
     max_age_s: float = 0.0,
     has_trained: bool = True,
+    replays: bool = True,
     staging: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
 
-    Without `has_trained`, the run has only just been started.
+    Without `has_trained`, the run has only just been started. Without `replays`, it is restored when every
+    trainer has died, as it is if the updates since its last commit did not fit in the stagers.
     """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
@@ -376,6 +378,7 @@ def story(
     with (
         scenario.scaled_down(run.site.truth.spec.nbytes),
         _undisturbed(world),
+        nullcontext() if replays else patch("headrace.protocol.recovery.replays.MOST_REPLAYS", 0),
         patch.object(TrainingLoop, "_give_up", give_up),
         patch.object(Store, "swap", swap_or_hold),
     ):

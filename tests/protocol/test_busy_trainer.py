@@ -68,7 +68,7 @@ def test_a_node_without_a_stager_is_waited_for_by_the_next_leader_too():
 
 
 def test_a_node_that_is_gone_for_good_is_given_up():
-    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 5.0}, **SPARSE) as run:
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 5.0}, **SPARSE, replays=False) as run:
         run.wait(2.5)
         run.kill("stager-0", "trainer-0")
         run.add_trainer(stager=1)
@@ -240,7 +240,7 @@ def test_a_later_commit_does_not_pass_for_that_of_an_undone_version():
 
 def test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second():
     with story(
-        homes=(0,), stagers=2, waits={"wait_for_node_s": 1.0}, checkpoint_every_s=5.0, **SPARSE
+        homes=(0,), stagers=2, waits={"wait_for_node_s": 1.0}, checkpoint_every_s=5.0, **SPARSE, replays=False
     ) as run:
         run.keep_busy("trainer-0", 25)
         run.leave("trainer-0")

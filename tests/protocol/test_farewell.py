@@ -101,8 +101,18 @@ def test_it_hands_on_its_samples_though_no_keeper_is_left():
         run.wait(3)
         before, shuffler = remembered(run), run.site.posts["stager-1"].program._shuffler
         run.kill(*KEEPERS)
-        assert shuffler.held_samples and end_politely(run, "stager-1") < 0.5
+        assert shuffler.held_samples and end_politely(run, "stager-1") < 5.3
         assert not shuffler.held_samples and before <= remembered(run)
+
+
+def test_it_waits_for_keepers_that_are_starting_again():
+    with story(put_samples=200) as run:
+        run.wait(3)
+        run.kill(*KEEPERS)
+        run.site.world.after(1.5, lambda: run.start(*KEEPERS))
+        end_politely(run, "stager-1")
+        run.start("stager-1")
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
 
 
 def test_a_row_that_ends_as_a_whole_hands_its_samples_to_another():

@@ -11,7 +11,7 @@ def say_gone(run: Run, *names: str) -> None:
 
 
 def test_the_wait_ends_once_every_node_that_may_hold_more_is_named():
-    with story(homes=(0, 1), stagers=3, **SPARSE) as run:
+    with story(homes=(0, 1), stagers=3, **SPARSE, replays=False) as run:
         run.wait(2.5)
         run.kill("stager-0", "trainer-0", "stager-1", "trainer-1")
         run.add_trainer(stager=2)

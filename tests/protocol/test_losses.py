@@ -105,7 +105,7 @@ def only_from(*heard):
 
 
 def test_a_restore_rolls_back_only_what_a_slow_commit_left_out():
-    with story(homes=(0,), checkpoint_every_s=2.0, compute_s=0.01, step_s=0.03) as run:
+    with story(homes=(0,), checkpoint_every_s=2.0, compute_s=0.01, step_s=0.03, replays=False) as run:
         stored = run.hold(Stored, lambda stored: stored.file.kind == "checkpoint")
         run.until("a checkpoint is on its way", lambda: stored.caught)
         run.train(260, within_s=20)

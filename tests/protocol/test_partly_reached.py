@@ -123,7 +123,9 @@ def test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing():
 def test_a_node_that_no_keeper_can_call_is_given_up_however_long_the_wait_for_it(monkeypatch):
     """Each takeover starts that wait afresh, so no keeper may try again before it has run out."""
     monkeypatch.setattr(election, "UNFIT_S", 10.0)
-    with story(homes=(0,), stagers=2, lost_after_s=2.0, waits={"wait_for_node_s": 15.0}, step_s=1.0) as run:
+    with story(
+        homes=(0,), stagers=2, lost_after_s=2.0, waits={"wait_for_node_s": 15.0}, step_s=1.0, replays=False
+    ) as run:
         run.wait(2.5)
         term, network = run.pointer.term, run.site.network
         dial = network.dial

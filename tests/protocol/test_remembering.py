@@ -193,7 +193,7 @@ def test_stagers_with_only_saved_samples_go_on_with_the_training_on():
 
 
 def test_a_copy_that_a_restore_overtakes_is_not_taken():
-    with a_job() as run:
+    with a_job(replays=False) as run:
         hold = run.hold(PastBlock)
         run.restart("stager-0")
         run.until("a copy is on its way", lambda: hold.caught)

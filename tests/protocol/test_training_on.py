@@ -19,7 +19,7 @@ VERSIONS = 130
 @pytest.mark.parametrize("checkpoint_every_s", [8.0, 0.5])  # the last is from before it began, or since
 @pytest.mark.parametrize("deaths_after", [[60, 60], [VERSIONS]])  # sooner, a stager has a snapshot to give
 def test_versions_that_were_undone_are_made_again(deaths_after, checkpoint_every_s):
-    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=checkpoint_every_s) as run:
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=checkpoint_every_s, replays=False) as run:
         # A restore empties the reservoirs of what its checkpoint was not trained on (I13).
         run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
         run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
@@ -73,7 +73,7 @@ def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies,
 
 
 def test_a_second_restore_to_the_same_checkpoint_keeps_what_that_holds():
-    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0) as run:
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0, replays=False) as run:
         run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
         run.train(100)
         run.stop(deadline_s=0.0, train_on=TrainOn(versions=2 * VERSIONS))

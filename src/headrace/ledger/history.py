@@ -109,6 +109,7 @@ class History:
         self.repeats: list[tuple[int, int, int]] = []
         loads: set[tuple[int, int, int]] = set()
         scores: dict[tuple[int, int], records.Evaluated] = {}  # by version and digest
+        given: list[records.Evaluated] = []
         for events in facts.events():
             self.decisions += [e.decision for e in events.timeline if isinstance(e, records.Version)]
             self.commits += [entry for entry in events.timeline if isinstance(entry, records.Commit)]
@@ -117,9 +118,7 @@ class History:
             self.relayed += events.relayed
             self.flaws += events.flaws
             self.repeats += events.repeats
-            for score in (each for each in events.scores if math.isfinite(each.loss)):
-                earlier = scores.get(key := (score.version, score.state))
-                scores[key] = earlier.pooled(score) if earlier else score
+            given += events.scores
             for event in events.trainer_events:
                 # A load is usually written twice: by the stager, and with the trainer's next contribution.
                 if event.what == "loaded":
@@ -127,6 +126,9 @@ class History:
                         continue
                     loads.add(load)
                 self.trainer_events.append(event)
+        for score in (each for each in records.each_once(given) if math.isfinite(each.loss)):
+            earlier = scores.get(key := (score.version, score.state))
+            scores[key] = earlier.pooled(score) if earlier else score
 
         # Each digest that was given for a version, and who gave it first.
         self.states: defaultdict[int, dict[int, str]] = defaultdict(dict)

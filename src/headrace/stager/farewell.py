@@ -2,10 +2,10 @@
 
 It takes its trainers' batches back and serves no more, and tells those who send it samples to hang up. Its
 unseen samples go to its *takers*: its row, and any that the leader names (keeper/flow/balance.py). Its
-reservoirs go to a few of those (past/sharing.py). It then waits until its records are durable, if most
-keepers are there, since one of them leads or soon will.
+reservoirs go to a few of those (past/sharing.py). It then waits until its records are durable, through a
+change of leader if need be.
 
-It ends at once where there is nobody to take anything: when the run is closing, or both keepers and takers
+It ends at once where there is nobody to take anything: when the run is closing, or all keepers and takers
 have hung up, as they have when a launcher ends everything.
 """
 
@@ -44,8 +44,7 @@ class Parting(Receiver):
         waited = (view.clock() - self._began_at) / view.config.run.lost_after_s
         if view.assignment is None or view.closing or waited > 1:
             return True
-        has_keepers = is_in_touch or 2 * len(self._keepers) > len(view.config.run.keepers)
-        if not ((takers := shuffler.find_takers()) or has_keepers):
+        if not ((takers := shuffler.find_takers()) or self._keepers or is_in_touch):
             return True
         is_still = not (shuffler.has_senders or shuffler.buffer.served)  # so the reservoirs grow no more
         if takers and not self._has_bequeathed and (is_still or waited > 1 / 2):
@@ -53,5 +52,4 @@ class Parting(Receiver):
             self._giver.bequeath(takers)
         has_taker = takers or view.assignment.samples.past.consumers > bool(self._trainers.sessions)
         is_empty = not (shuffler.held_samples if has_taker else shuffler.passing_samples)
-        is_recorded = view.event_buffer.settled or not has_keepers
-        return is_still and is_empty and is_recorded and not self._giver.has_heirs
+        return is_still and is_empty and view.event_buffer.settled and not self._giver.has_heirs

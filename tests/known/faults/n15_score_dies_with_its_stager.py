@@ -1,10 +1,10 @@
-"""N15. A held-out score is lost if its stager dies before it is durable.
+"""N15. A held-out score that is not yet durable is lost if its trainer and its stager die together.
 
 Promise: `Ledger.held_out_losses` has the whole series.
 
-What happens, in the simulator: a stager is killed as its trainer's score arrives. The control kills none.
+What happens, in the simulator: a node dies as its trainer's score arrives. In the control the trainer lives.
 
-Cause: the score travels in the stager's next event batch, and nobody else keeps it.
+Cause: the score travels in the stager's next event batch, and only the trainer keeps a copy.
 """
 
 from _rig import CONTROL, main
@@ -16,8 +16,7 @@ def check(top):
 
     with story(waits={"held_out_share": 0.3, "evaluate_every": 5}) as run:
         version = run.next(EvalLoss, sender="trainer-1").message.version
-        if not CONTROL:
-            run.restart("stager-1")
+        run.restart("stager-1", *([] if CONTROL else ["trainer-1"]))
         run.wait(8)
         scores = run.close_and_audit().ledger.held_out_losses()
     taken = sum(

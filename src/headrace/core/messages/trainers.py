@@ -11,7 +11,7 @@ from headrace.core.messages.testimony import Testimony
 from headrace.core.monitoring.measures import CostlyLine, Means, Measures
 from headrace.core.monitoring.metrics import Workplaces
 from headrace.core.samples import Span
-from headrace.core.stored.records import Decision, FileRef, FirstWeights
+from headrace.core.stored.records import Decision, Evaluated, FileRef, FirstWeights
 from headrace.core.transfer.chunks import Share
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
@@ -187,11 +187,18 @@ class EvalBatch(Message):
 
     version: int
     refs: list[BatchRef]
+    form: Evaluated | None = None  # the score's record, but for what the trainer finds; a trial has none
 
 
 class EvalLoss(Message):
     version: int
     results: list[tuple[float, Means]]  # for each batch: its loss, and its other scores
+
+
+class KeptScores(Message):
+    """After an Attach: its latest, which an earlier stager may have died with."""
+
+    scores: list[Evaluated]
 
 
 class Verdict(Message):

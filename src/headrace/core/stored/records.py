@@ -8,13 +8,14 @@ files, each naming the one before. The *commit pointer*, one key in etcd, names 
 import json
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import StrEnum
 from functools import reduce
 from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally, Weight
 from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
@@ -145,10 +146,20 @@ class Evaluated(Record):
     unfilled: Int31 = 0  # places that a rare shape left empty. They count as samples do.
     missing: tuple[Portion, ...] | None = None  # held out, but not there to be drawn. Format 7 does not say.
     comparison: Comparison | None = None  # only until it is pooled
+    trainer: int = 0  # likewise
+    is_copy: bool = False  # that trainer kept it from an earlier stager, whose own may be in the ledger too
 
     @property
     def weight(self) -> int:
         return self.samples + self.unfilled
+
+    def filled_in(self, found: "Evaluated", state: int) -> "Evaluated":
+        """With the loss and scores that were found on its samples, by a replica with this digest."""
+        scores = tuple(
+            (name, mean, min(MAX_COUNT, round(over * self.weight / self.samples)))
+            for name, mean, over in found.scores
+        )
+        return replace(self, loss=found.loss, scores=scores, state=state)
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
@@ -169,6 +180,15 @@ class Evaluated(Record):
             unfilled=unfilled,
             missing=missing,
         )
+
+
+def each_once(scores: Iterable[Evaluated]) -> Iterator[Evaluated]:
+    """A trainer's copy counts only in place of a score that died with its stager."""
+    known = set()
+    for score in sorted(scores, key=lambda each: each.is_copy):
+        if not (score.is_copy and (score.trainer, score.version) in known):
+            yield score
+        known.add((score.trainer, score.version))
 
 
 def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:

@@ -43,6 +43,10 @@ class Replays:
             self.offered, self._tries = start, (self._commit_log.version, self._tried + 1)
         return self.offered
 
+    def rule_out(self) -> None:
+        """For the current version."""
+        self._tries = self._commit_log.version, MOST_REPLAYS
+
     def review(self, statuses: list[Status], is_of_use: bool) -> None:
         offered = self.offered
         if offered and not (

@@ -185,6 +185,8 @@ class Restores:
         if not self._commits.can_ask(version, now) or self.phase is not RestorePhase.NONE:
             return effects
         self._salvaged.add(version)
+        if version == self._commit_log.version - 1:  # a live trainer could not take the last step
+            self.replays.rule_out()
         return effects + self._commits.salvage(holder, version, self._digest_of(version), outlook, now)
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:

@@ -2,17 +2,27 @@
 
 All trainers do so at the same versions, so none falls behind the others. The batch is asked for as a gradient
 begins, and read while the round is being summed, when they would only wait.
+
+A score is in its stager's memory alone until it is durable. So the replica keeps copies of its latest, for
+the next stager, and the ledger counts each once.
 """
 
 import math
+from collections import deque
+from functools import reduce
 
 from headrace.core.messages import (
     BatchRef,
+    EvalBatch,
+    KeptScores,
     WantEvalBatch,
 )
+from headrace.core.stored.records import Evaluated
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.batches import Batches, samples_in
 from headrace.protocol.replica.replica_events import Effects
+
+MOST_KEPT = 256  # scores. Versions wait for the keepers, so only a few seconds' worth are ever not durable.
 
 
 class Evaluations:
@@ -20,6 +30,9 @@ class Evaluations:
         """With `every` at 0 it never evaluates."""
         self._every, self._batches = every, batches
         self._asked_at, self._has_warned_of_loss = -1, False
+        self._form: Evaluated | None = None  # of the evaluation that is under way
+        self._sizes: list[int] = []  # of its batches, but for the repeats, which come last
+        self._kept: deque[Evaluated] = deque(maxlen=MOST_KEPT)
 
     @property
     def are_wanted(self) -> bool:
@@ -37,6 +50,22 @@ class Evaluations:
                 samples_in(computed_on) if self._batches.limits.max_bytes else self._batches.limits.size,
             )
         ]
+
+    def begin(self, request: EvalBatch) -> None:
+        self._form, self._sizes = request.form, [samples_in(ref) for ref in request.refs if not ref.is_repeat]
+
+    def keep(self, ran: ev.EvaluationRan, state: int) -> None:
+        """Not one that has a loss which is not finite: only its stager can tell what is to blame."""
+        form, self._form = self._form, None
+        parts = [
+            Evaluated(ran.version, size, loss, scores=scores)
+            for size, (loss, scores) in zip(self._sizes, ran.results, strict=False)
+        ]
+        if form and len(parts) == len(self._sizes) and all(math.isfinite(each.loss) for each in parts):
+            self._kept.append(form.filled_in(reduce(Evaluated.pooled, parts), state))
+
+    def hand_over(self) -> Effects:
+        return [KeptScores(list(self._kept))] if self._kept else []
 
     def warn_of_loss(self, ran: ev.EvaluationRan) -> Effects:
         blown_up = [loss for loss, _ in ran.results if not math.isfinite(loss)]

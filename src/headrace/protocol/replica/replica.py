@@ -336,7 +336,12 @@ class ReplicaMachine:
                 founding=self.departure.founding,
             ),
         )
-        return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
+        return [
+            attach,
+            *self.departure.request(),
+            *self._batches.ask_new_stager(),
+            *self._evaluations.hand_over(),
+        ]
 
     def _leave(self) -> Effects:
         return [
@@ -395,8 +400,10 @@ class ReplicaMachine:
                 return [ev.CheckWeights(event)]
             case EvalBatch(version):
                 self._held.distrust()
+                self._evaluations.begin(event)
                 return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
             case ev.EvaluationRan(version, results):
+                self._evaluations.keep(event, self._held.state)
                 return [EvalLoss(version, results)]
 
     # Saving. A Save always gets an answer.

@@ -26,6 +26,7 @@ from headrace.core.messages import (
     Exhausted,
     Gradient,
     Keep,
+    KeptScores,
     Leave,
     LeaveAnswer,
     Load,
@@ -283,7 +284,7 @@ class TrainerSession:
                 self.has_begun_save |= (
                     is_saving and self.saving is not None and not self.saving.request.weights
                 )
-            case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
+            case WantEvalBatch() | EvalLoss() | KeptScores() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]
 

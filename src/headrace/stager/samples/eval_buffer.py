@@ -78,6 +78,9 @@ class EvalBuffer:
         self._panels = Panels(view, self.reservoir)
         self.spoilt = SpoiltScores(self.reservoir, strikes or Strikes())
         self._lent: WeakKeyDictionary[TrainerSession, _Lent] = WeakKeyDictionary()
+        self.copies: WeakKeyDictionary[TrainerSession, list[Evaluated]] = (
+            WeakKeyDictionary()
+        )  # see KeptScores
         self._has_warned_of_room = False
         self._has_suspects = False
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
@@ -116,6 +119,14 @@ class EvalBuffer:
         while len(self._digests) > DIGESTS_KEPT:
             del self._digests[next(iter(self._digests))]
         self._write_scores()
+
+    def write_copies(self) -> None:
+        """Call it once the sessions have had an assignment, which dismisses a trainer of another run."""
+        while self.copies:
+            session, scores = self.copies.popitem()
+            if not (session.dismissed or self._view.event_buffer.signed_off):
+                for score in scores:  # the ledger holds each against the digest on record
+                    self._view.event_buffer.write(replace(score, trainer=session.trainer, is_copy=True))
 
     def _write_scores(self) -> None:
         view, scores, self._scores = self._view, self._scores, []
@@ -182,7 +193,8 @@ class EvalBuffer:
             return None
         self._lent[session] = lent
         again = [replace(self.lay_out(batch, schemas), is_repeat=True) for batch in lent.again]
-        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches] + again)
+        form = None if lent.is_trial else self._form(session, lent)
+        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches] + again, form)
 
     def _lend(self, session: TrainerSession, version: int, size: int) -> _Lent | None:
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
@@ -248,8 +260,7 @@ class EvalBuffer:
         return [*compress(message.results, sound), *message.results[drawn:]] if any(sound) else []
 
     def _score(self, session: TrainerSession, lent: _Lent, message: EvalLoss) -> Evaluated:
-        """A draw that is short for its rare shape counts as much as a whole one."""
-        version, state, samples = lent.version, session.replica.state, count_of(lent.draws)
+        version, state = lent.version, session.replica.state
         each = [
             Evaluated(version, count_of(batch), loss, state, scores=scores)
             for batch, (loss, scores) in zip(lent.batches + lent.again, message.results, strict=True)
@@ -265,17 +276,19 @@ class EvalBuffer:
         if not math.isfinite((score := reduce(Evaluated.pooled, drawn)).loss):
             # It counts in no mean, but against its checkpoint.
             return Evaluated(version, 0, math.inf, state, comparison=comparison)
-        places = max(lent.places, samples)
-        return replace(
-            score,
+        return replace(self._form(session, lent).filled_in(score, state), comparison=comparison)
+
+    def _form(self, session: TrainerSession, lent: _Lent) -> Evaluated:
+        """A draw that is short for its rare shape counts as much as a whole one."""
+        samples = count_of(lent.draws)
+        return Evaluated(
+            lent.version,
+            samples,
+            loss=0.0,
             steps=united((step, step) for step in {draw.block.span.put.step for draw in lent.draws}),
-            scores=tuple(
-                (name, mean, min(MAX_COUNT, round(over * places / samples)))
-                for name, mean, over in score.scores
-            ),
-            unfilled=places - samples,
+            unfilled=max(0, lent.places - samples),
             missing=self._missing(),
-            comparison=comparison,
+            trainer=session.trainer,
         )
 
     def _missing(self) -> tuple[Portion, ...]:

@@ -19,6 +19,7 @@ from headrace.core.messages import (
     EvalLoss,
     Gradient,
     KeptMean,
+    KeptScores,
     Leave,
     MainLease,
     MeanWhole,
@@ -180,6 +181,8 @@ class Trainers(Receiver):
         elif isinstance(message, KeptMean):
             if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):
                 self.kept_means[message.check] = message, payload
+        elif isinstance(message, KeptScores):
+            self._eval_buffer.copies[session] = message.scores
         elif isinstance(message, Leave):
             self._renew_lease(session)
         elif isinstance(message, Trace):
@@ -256,6 +259,7 @@ class Trainers(Receiver):
     def on_assignment(self) -> None:
         view = self._view
         self._step_all(ev.Reassigned(view.host.now()))
+        self._eval_buffer.write_copies()
         self.send_updates()
         self.serve_batches()
         if view.closing:

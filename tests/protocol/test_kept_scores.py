@@ -1,0 +1,31 @@
+"""A held-out score outlives its stager, and counts once."""
+
+import pytest
+
+from headrace.core.messages import EvalLoss
+from tests.protocol.script import story
+
+
+@pytest.mark.parametrize("homes", [(0,), (0, 1, 1, 2)])
+@pytest.mark.parametrize("moment", ["unread", "read", "durable"])
+def test_every_score_is_in_the_ledger_once_though_its_stager_dies_twice(homes, moment):
+    trainer, stager = f"trainer-{len(homes) // 2}", f"stager-{homes[len(homes) // 2]}"
+    with story(homes=homes, waits={"held_out_share": 0.3, "evaluate_every": 5}) as run:
+        run.next(EvalLoss, sender=trainer, within_s=20)
+        if moment == "unread":
+            hold = run.hold(EvalLoss, sender=trainer)
+            run.until("the next is on its way", lambda: hold.caught)
+        run.wait(3 * (moment == "durable"))
+        run.restart(stager)
+        if moment == "unread":
+            hold.release()
+        run.wait(4)
+        run.restart(stager)
+        run.wait(6)
+        scores = run.close_and_audit().ledger.held_out_losses()
+    taken = {}
+    for each in run.site.truth.evaluations:
+        taken.setdefault(each.version, []).extend([each.loss] * sum(len(part.span) for part in each.parts))
+    assert {each.version: (each.samples, each.loss) for each in scores} == {
+        version: (len(losses), pytest.approx(sum(losses) / len(losses))) for version, losses in taken.items()
+    }
