@@ -35,7 +35,7 @@ The log has 256 updates, or 256 MB. That is 13 s at 20 versions a second, and tw
 | Thin the log, so that stagers hold different parts of it | No more memory, but a trainer that pauses would find holes in its own stager's log. |
 | **A store beside the log, with each update on two stagers** | Chosen. Its reach grows with the grid: 512 stagers that hold one update each cover 256 versions. |
 
-Committed updates go one for one as new ones come, since freeing them at each commit would have the pages touched anew in every cycle. The sample buffers give up only the room that the store has really taken.
+Committed updates go one for one as new ones come, since freeing them at each commit would have the pages touched anew in every cycle. The sample buffers give up room only as the store grows.
 The leader hears what is in the stores only while the run has no replica. What the store costs a large model's first rounds, in page faults, was not measured.
 
 ## Left open

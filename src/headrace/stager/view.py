@@ -182,6 +182,8 @@ class View:
             self.make_room_for(Models(held_out_bytes=nbytes))
 
     def make_room_for_kept(self, updates: int) -> None:
+        """By doubling, so that the buffers are not cut at every tick."""
+        updates = min(self.budget.kept_updates, 1 << (updates - 1).bit_length()) if updates else 0
         if (nbytes := updates * (self._models.vector_bytes + KEPT_OVERHEAD_BYTES)) > self._models.kept_bytes:
             self.make_room_for(Models(kept_bytes=nbytes))
 

@@ -23,7 +23,7 @@ class Replays:
     def _start(self) -> Snapshot | None:
         commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
         # I12: a checkpoint is loaded only as a version that has its state.
-        return commit and Snapshot(commit.file, max(commit.file.number, restored_at), commit.state)
+        return Snapshot(commit.file, max(commit.file.number, restored_at), commit.state) if commit else None
 
     @property
     def _tried(self) -> int:
