@@ -19,6 +19,7 @@ from headrace.core.messages import (
     EvalLoss,
     Gradient,
     KeptMean,
+    KeptScores,
     Leave,
     MainLease,
     MeanWhole,
@@ -180,6 +181,8 @@ class Trainers(Receiver):
         elif isinstance(message, KeptMean):
             if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):
                 self.kept_means[message.check] = message, payload
+        elif isinstance(message, KeptScores):
+            self._eval_buffer.copies[session] = message.scores
         elif isinstance(message, Leave):
             self._renew_lease(session)
         elif isinstance(message, Trace):
@@ -256,6 +259,7 @@ class Trainers(Receiver):
     def on_assignment(self) -> None:
         view = self._view
         self._step_all(ev.Reassigned(view.host.now()))
+        self._eval_buffer.write_copies()
         self.send_updates()
         self.serve_batches()
         if view.closing:
@@ -313,10 +317,10 @@ class Trainers(Receiver):
             self.step(session, served)
 
     def send_updates(self) -> None:
-        view, entries = self._view, self._log.entries
+        view = self._view
         for session in self.sessions.values():
-            while (version := session.next_update(view.facts)) and version in entries:
-                decision, vector, token = entries[version]
+            while (version := session.next_update(view.facts)) and (entry := self._log.find(version)):
+                decision, vector, token = entry
                 self.step(session, ev.UpdateAtHand(decision, vector, view.memory.locate(vector), token))
                 self._on_update_sent()
 
@@ -398,6 +402,7 @@ class Trainers(Receiver):
                     self._gate.open()
                 case ev.MarkUsed(draws, version):
                     self._buffer.mark_used(draws, version)
+                    self._buffer.fatal_puts.note_lived(session.trainer)
                     steps = [draw.block.span.put.step for draw in draws if draw.fresh]
                     view.event_buffer.note_kept(self._buffer.reservoir.era_of(version), steps)
                 case ev.ReturnSamples(draws):
