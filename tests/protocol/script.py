@@ -8,7 +8,7 @@ The processes are keeper-0 to keeper-2, stager-N, trainer-N, feeder-0 and rank-0
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -267,9 +267,16 @@ class Run:
             end.snap()
 
     def lose_every_replica(self) -> None:
-        """The trainers restart, once no stager has the snapshot that they began with any more."""
+        """The trainers restart, once no stager has the snapshot that they began with, or any update."""
         self.wait(2.0)
         self.restart(*(post.name for post in self.site.of("trainer")))
+        self.forget_updates()
+
+    def forget_updates(self) -> None:
+        """As for a model that is too large to have them kept, no replay can stand in for a restore."""
+        for post in self.site.of("stager"):
+            if post.alive:
+                post.program._updates.clear()
 
     def keep_no_means(self) -> None:
         """The present trainers have nothing to hand on if their stagers die with a mean."""
@@ -321,12 +328,14 @@ def story(
     keepers: int = 3,
     max_age_s: float = 0.0,
     has_trained: bool = True,
+    replays: bool = True,
     staging: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
 
-    Without `has_trained`, the run has only just been started.
+    Without `has_trained`, the run has only just been started. Without `replays`, it is restored when every
+    trainer has died, as it is if the updates since its last commit did not fit in the stagers.
     """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
@@ -369,6 +378,7 @@ def story(
     with (
         scenario.scaled_down(run.site.truth.spec.nbytes),
         _undisturbed(world),
+        nullcontext() if replays else patch("headrace.protocol.recovery.replays.MOST_REPLAYS", 0),
         patch.object(TrainingLoop, "_give_up", give_up),
         patch.object(Store, "swap", swap_or_hold),
     ):
