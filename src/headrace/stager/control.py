@@ -112,7 +112,7 @@ class GroupRelay(Receiver):
         if isinstance(message, EventBatches) and assignment and assignment.packs_rows:
             if not self._event_batches:  # a message of its own would cost the leader more than each does
                 send = partial(self._send_batches, self._event_batches)
-                self._view.host.after(assignment.heartbeat_s / 2, send)
+                self._view.host.after(assignment.heartbeat_s, send)
             return self._event_batches.append(message)
         if not isinstance(message, Status):
             self._send_batches(self._event_batches)  # first, as the leader takes them only in order
