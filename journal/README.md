@@ -48,7 +48,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Scale | At 2,048 stagers the leader's tail and its thread, which wait for rows' offers. The modelled pace at 2,048 was not run, and nothing has run on machines since the new slices. A lossy node (N84), standstills (N58), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | The trainers' pace | The three mid-size cases gain 1.06 to 1.17, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. A late mean was not tried. | [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
-| Samples that span ranks | `join_ratio` for small tiles, and `put_ratio` at 64 KB. `shared`, particles and a moving window are not built. | [spanning](spanning.md), [from C](spanning-from-c.md) |
+| Samples that span ranks | `put_ratio` at 64 KB is at its limit. `shared`, particles and a moving window are not built; [particles across ranks](particles-across-boxes.md#across-ranks-n100-designed-not-built) have a design. | [spanning](spanning.md), [from C](spanning-from-c.md) |
 | Failures in the night | Fatal samples undo versions, and kill 8 trainers for a target of 4. Keeping the updates since the last commit was not tried. | [bad samples](bad-samples.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |

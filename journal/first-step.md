@@ -31,6 +31,24 @@ Ranks under 96 MB, ranks that reserve, and an ensemble's members are left alone.
 
 In `first_step` the ratio went from 7.9 to **1.02** (on four shared cores). A second run gave 0.51, since other work slowed its later steps.
 
-**Not helped:** a rank that puts at once, that starts before its feeder, whose arrays are on a GPU, or that the feeder cannot see in `/proc`.
+## A rank that puts at once (2023)
+
+A first step of 800 MB, put straight after opening, on three cores of a busy virtual machine. The deadline is 0.4 s.
+
+**A wrong guess** had been that huge pages are slow to make: 2 s for 800 MB. That was the host. It takes back free blocks of 2 MB after a few seconds, and then needs 2 to 6 ms to supply each.
+Where 2 GB had just been used and freed, the same copy took 0.2 s of processor time, against 0.88 into small pages.
+
+| Option, each on top of the one before | Memory just freed | Memory that lay idle |
+|---|---|---|
+| The feeder begins 0.1 s after the opening | Dropped | Dropped |
+| It begins at once | Dropped | Dropped |
+| It begins 32 MB ahead | Dropped: 0.5 ms a huge page until the rank caught up, and then 2 ms, in step with it | Dropped |
+| **It skips ahead whenever the rank has caught up** | **Kept, 3 of 3, in 0.30 to 0.33 s** | Dropped, 1 of 1; 280 MB was kept |
+| On four threads | Kept, in 0.29 and 0.31 s | Dropped, 2 of 3 |
+
+The rank could make the huge pages itself, which would help ensembles too. But `MADV_COLLAPSE` may compact memory for as long as it likes, inside the 500 ms.
+Reserving by default gains nothing: opening and declaring count towards the first step. What stands in the way is the host's 0.3 to 1 GB/s, so the bug stays listed.
+
+**Not helped:** a rank that starts before its feeder, whose arrays are on a GPU, or that the feeder cannot see in `/proc`.
 
 **Not built: a predicted keep rate for the first step.** Until training's pace is known the load may be light, and must then lose nothing. A resume already starts from the last rate, which is in the log's state.

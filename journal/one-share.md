@@ -126,4 +126,4 @@ A rank on the ticking clock that was freed without a feeder slept for minutes, i
 ## A first step of 800 MB (2023)
 
 The plan was to reserve at the opening. But opening counts towards the first step, and does not know a step's size. On a busy virtual machine, copying into 800 MB of untouched ring took 855 and 895 ms of processor time, against 66 once touched.
-Populating it first took 674 and 736, and making huge pages in the rank 1,821 and 2,111. None fits 500 ms, so nothing was changed.
+Populating it first took 674 and 736, and making huge pages in the rank 1,821 and 2,111. None fits 500 ms. [The feeder now helps during that put](first-step.md#a-rank-that-puts-at-once-2023).

@@ -68,7 +68,8 @@ So they stay independent, which tests that two starts or attempts never mix, and
 In seeds 7 and 9, every `piece_missing` had a box that was never put in its history. The few `piece_dropped` came as the keep rate jumped, since ranks then disagree about which steps to copy.
 
 Seed 37 broke D17 and D5, on cores so crowded that ranks waited for one in 88% of their calls' time. A feeder with two ranks and three runs fell tens of seconds behind its rings.
-Each rewind begins a history in which that feeder is unknown until it has read so far, so the others gave their steps up: that is N141 again. Its own unjoined puts went as `lagged` (N142). The judge excuses neither.
+Each rewind begins a history in which that feeder is unknown until it has read so far, so the others gave their steps up: that is N141 again. Its own unjoined puts went as `lagged` ([N142](lagging-runs.md#boxes-that-are-not-yet-joined-n142)). The judge excuses neither.
+Such seeds now have C ranks beside the Python ones, as the others do.
 
 ## Speed
 
@@ -81,6 +82,27 @@ Each rewind begins a history in which that feeder is unknown until it has read s
 
 The second row also has a mended measurement: checking the bytes between blocks had emptied the caches for the joined tiles alone. It did nothing for 32³, at 0.44 before and 0.46 after.
 There the boxes are six tiles wide, and a third of all cells belong to a neighbour. Those are read three times: in vain with the own box, then from theirs, and in the paste.
-Reading each piece straight into its place would end that, but needs `_tiles.c` to write with a tile's strides.
 
-One field from 4,096 lenders took 2.99 and 2.75 s. It costs its owner 0.6 ms a lender, which was not profiled.
+**The roofline** is plain cutting itself: the same bytes from the same rows, each copied once. Only a seam along the fastest axis splits a row in two.
+The table has milliseconds of processor time for 400 MB of 32³ tiles, on a busy machine, from one run each. Plain cutting took 119 to 134, of which 87 to 99 were native.
+
+| | Finding the pieces | Native copying | Python round it | Ratio |
+|---|---|---|---|---|
+| Read the own box, and patch the seams | | | | 0.43 |
+| Read each piece straight into its place (`patches/paste-each-piece.patch`) | 37 | 105 | 78 | 0.36 to 0.49 |
+| **One table of parts for each box, and one native call for each block** | 15 | 80 | 23 | 0.79 |
+
+I had blamed the three readings. Ending them brought the copying to the roofline and gained nothing: 660 pieces each needed a reader, and 3,520 calls.
+So NumPy now finds what a box has of all tiles at once, with no loop over the ways of cutting, and `_tiles.c` walks that table. Lenders group the same table into pieces.
+
+On a quiet machine of 32 cores, three runs of each in turn:
+
+| | Before | After |
+|---|---|---|
+| 32³ | 0.46 to 0.50 | 0.84 to 0.92 |
+| 16² | 0.69 to 0.74 | 0.77 to 0.80 |
+| 128² | 0.82 to 0.84 | 1.01 |
+| 4,096 lenders | 2.10 to 2.36 s | 2.25, 2.26 and 2.92 s |
+
+What stands in the way for 16² is the bookkeeping, at 0.16 µs for each tile of 1.6 KB: a quarter of the time. These figures are of one node. Pieces from other nodes, and coarsened ones, are still pasted by NumPy.
+One field from 4,096 lenders costs its owner 0.55 ms a lender, which was not profiled.

@@ -77,3 +77,26 @@ def test_the_native_half_refuses_to_leave_either_buffer(wrong):
     assert gather() == [12, 13, 14, 15] * 2
     with pytest.raises(ValueError, match="tiles leave"):
         gather(**wrong)
+
+
+@pytest.mark.skipif(tiles._native is None, reason="the native half was not built")
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        *({"row": row} for row in (4, 7, -(1 << 63))),
+        *({"source": source} for source in (-1, 1)),
+        *({"at": at} for at in (-1, 2, 1 << 62)),
+        *({"length": length} for length in (0, -1, 3, (1 << 63) - 1)),
+        {"corner": -1},
+    ],
+)
+def test_a_part_is_pasted_into_its_place_and_nowhere_else(wrong):
+    def paste(row=6, source=0, at=1, length=2, corner=4):
+        data, into = np.arange(8, dtype=np.uint8), np.zeros((2, 3), np.uint8)
+        reader = tiles.TileReader(data, data, [tiles.TileAxis(3)], [0])
+        tiles.paste([reader.source], np.array([[row, source, at, length, corner]]), into, 5)
+        return into.tolist()
+
+    assert paste() == [[0, 0, 0], [0, 4, 5]]
+    with pytest.raises((ValueError, IndexError), match=r"tiles leave|out of range"):
+        paste(**wrong)

@@ -1,5 +1,7 @@
 """How much the feeder touches ahead of its ranks."""
 
+import mmap
+import os
 from collections import deque
 from types import SimpleNamespace
 
@@ -32,8 +34,8 @@ class Node:
         self._warmer.add(pid, range(1024 * MB), reader)
         return reader
 
-    def run(self):
-        for _ in range(50):
+    def run(self, turns=50):
+        for _ in range(turns):
             if self._timers:
                 self._timers.popleft()()
 
@@ -54,3 +56,23 @@ def test_ranks_that_open_in_turn_share_one_limit_and_their_successors_have_it_an
         node.open(pid)
     node.run()
     assert node.touched == pytest.approx({4: 48, 5: 48}, abs=3)
+
+
+def test_a_rank_that_opens_a_moment_later_gets_its_equal_part(monkeypatch):
+    node = Node(monkeypatch, 0, 32 * 96)
+    node.open(0)
+    node.run(turns=1)
+    node.open(1)
+    node.run()
+    assert node.touched == pytest.approx({0: 48, 1: 48}, abs=3)
+
+
+def test_pages_beyond_one_that_the_rank_has_reached_are_left_to_it():
+    huge = warmer.HUGE_PAGE_BYTES
+    with open(os.memfd_create("ring"), "r+b") as file:
+        file.truncate(4 * huge)
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory[2 * huge] = 7
+            warmer._populate(memory, range(0, 4 * huge, huge))
+            assert [warmer._is_hole(memory, n * huge) for n in range(4)] == [False, False, False, True]
+            assert memory[2 * huge] == 7

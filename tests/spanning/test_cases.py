@@ -37,6 +37,14 @@ def test_it_is_the_same_in_many_slabs_and_pages_and_without_c(name, monkeypatch)
     play_through(replace(CASES[name], steps=(0, 1)))
 
 
+@pytest.mark.parametrize("name", ["tiles-2", "ghosts", "channels-first", "whole-5"])
+def test_and_pasted_slab_by_slab_on_one_node_with_no_table_of_weights(name, monkeypatch):
+    monkeypatch.setattr("headrace.feeder.pieces.SLAB_BYTES", 200)
+    monkeypatch.setattr("headrace.feeder.joiner.SLAB_BYTES", 200)
+    monkeypatch.setattr("headrace.core.census.MOST_TABLED", 0)
+    play_through(replace(CASES[name], steps=(0, 1), nodes=1))
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_so_is_that_of_a_random_case(seed):
     random = Random(seed)

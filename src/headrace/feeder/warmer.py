@@ -3,16 +3,19 @@
 Nobody has said how large a step will be, but it is hardly larger than the rank's own memory. So that much is
 touched, within a small share of what the node has free. From its second step on, the rank gives back what it
 does not need (producer/footprint.py). A rank that has called `reserve` has said, and is left alone.
+One that puts at once is helped during that put, since this begins as it opens and keeps ahead of its copy.
 
 It makes huge pages, since the rank would otherwise still take a fault for each small one. Before Linux 6.1
 that is refused, and only half is gained. See journal/first-step.md.
 """
 
+import ctypes
 import mmap
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 from headrace.core.host import Host
@@ -29,6 +32,8 @@ FREE_SHARE = 1 / 32  # for all rings together, since the simulation may not have
 LOOK_S, PAUSE_S = 0.1, 0.001
 PAGES_AT_ONCE = 8  # about 4 ms of the loop's time
 
+_libc = ctypes.CDLL(None)
+
 
 @dataclass
 class _ColdRing:
@@ -42,7 +47,7 @@ class Warmer:
     def __init__(self, host: Host, config: Config) -> None:
         self._host, self._config, self._node_bytes = host, config, node_bytes()
         self._rings: list[_ColdRing] = []
-        self._is_running = False
+        self._is_running = self._has_newcomer = False
         self._touched: Counter[int] = Counter()  # bytes, by the process: one that has put may still hold them
 
     def add(self, pid: int, memory: mmap.mmap, reader: RingReader) -> None:
@@ -50,11 +55,13 @@ class Warmer:
             return
         start = reader.geometry.data_at
         self._rings.append(_ColdRing(pid, memory, reader, start + -start % HUGE_PAGE_BYTES))
+        self._has_newcomer = True
         if not self._is_running:
             self._is_running = True
-            self._host.after(LOOK_S, self._look)
+            self._host.after(0, self._look)
 
     def _look(self) -> None:
+        self._has_newcomer = False
         own = [(ring, _own_bytes(ring.pid)) for ring in self._rings]
         own = [(ring, nbytes) for ring, nbytes in own if nbytes and ring.reader.is_unused]
         self._rings, self._is_running = [ring for ring, _ in own], bool(own)
@@ -70,6 +77,8 @@ class Warmer:
 
     def _touch(self, wanted: list[tuple[_ColdRing, int]], most: int) -> None:
         """A little of the first that lacks any, which then goes last. `most` is for all rings together."""
+        if self._has_newcomer:  # the limit is to be shared with it
+            return self._look()
         while wanted:
             ring, nbytes = wanted.pop(0)
             data_at = ring.reader.geometry.data_at
@@ -86,13 +95,22 @@ class Warmer:
 
 
 def _populate(memory: mmap.mmap, starts: range) -> None:
-    """It changes no byte, so the rank may begin to put meanwhile."""
-    for start in starts:
+    """It changes no byte, so the rank may begin to put meanwhile.
+
+    A rank that catches up is left the rest of these. To collapse what it is filling would only hold both up.
+    """
+    for start in takewhile(partial(_is_hole, memory), starts):
         with suppress(OSError):
             memory.madvise(MADV_POPULATE_WRITE, start, mmap.PAGESIZE)  # a hole cannot be collapsed
             memory.madvise(MADV_COLLAPSE, start, HUGE_PAGE_BYTES)
         with suppress(OSError):
             memory.madvise(MADV_POPULATE_WRITE, start, HUGE_PAGE_BYTES)
+
+
+def _is_hole(memory: mmap.mmap, start: int) -> bool:
+    page, flags = ctypes.c_char.from_buffer(memory, start), ctypes.c_ubyte()
+    _libc.mincore(ctypes.byref(page), ctypes.c_size_t(1), ctypes.byref(flags))
+    return not flags.value & 1
 
 
 def _own_bytes(pid: int) -> int:
