@@ -22,6 +22,6 @@ and the bridge refused an openPMD series after its first iteration. The plugin d
 |---|---|
 | Refuse the stream | Every openPMD mesh has labels, and few loops read them. |
 | Have the gate choose `BP` | Not tried. It cannot reach openPMD-api's wheel, and `BP` cannot carry all streams. |
-| **Leave the attribute out, and raise when it is asked for** | As for a bridge that joined late. The sentence names `MarshalMethod`. A text that was written empty looks the same, and raises too. |
+| **Leave the attribute out, and raise when it is asked for** | As for a bridge that joined late. The sentence names `MarshalMethod`. A text that was written empty looks the same, and raises too, unless the writer has `BP`. |
 
 **A wrong entry.** The list of bugs also had `long double` attributes as lost. They are not: single ones and lists arrive through SST's default marshalling as the nearest doubles, and a test now holds that.

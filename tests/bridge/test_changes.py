@@ -137,11 +137,14 @@ def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
 
 def test_local_blocks_arrive_with_the_older_marshalling(rig):
     writer, parameters = PLAIN.replace("[1, 4], [0, 0]", "[], []"), LOOPBACK | {"MarshalMethod": "BP"}
+    texts = 'stream.write_attribute("note", "", "u"); stream.write_attribute("axes", ["z", "x"], "u")'
+    writer = writer.replace("stream.end_step()", f"{texts}; stream.end_step()")
     rig.start_writer(
         [sys.executable, "-c", writer, str(rig.root / "stream"), json.dumps(parameters), "[[0, 7]]"]
     )
     rig.finish(rig.launch(rig.bridge("[kinds.k]\ntake = ['u']")))
     assert [sample.fields["u"].tolist() for sample in rig.samples("k")] == [[7] * 4]
+    assert rig.samples("k")[0].attributes["u"] == {"note": "", "axes": ["z", "x"]}
 
 
 @pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])

@@ -84,8 +84,10 @@ def fill(blocks: list[WriterBlock], shape: tuple[int, ...]) -> bool:
 class Step:
     """One step of a stream. It is valid only until the stream moves on."""
 
-    def __init__(self, io: Any, engine: Any) -> None:
+    def __init__(self, io: Any, engine: Any, empties_lists: bool = True) -> None:
+        """SST's usual marshalling `empties_lists` of strings: each becomes one empty string."""
         self._io, self._engine = io, engine
+        self._empty_text = EMPTIED if empties_lists else ""
         self.number: int = engine.CurrentStep()
         self.variables: dict[str, dict[str, str]] = io.AvailableVariables()
         try:
@@ -117,7 +119,10 @@ class Step:
 
     def attributes(self, owner: str) -> Attributes:
         """The owner's attributes. One that JSON cannot carry is None."""
-        plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
+        plain = {
+            name.rpartition("/")[2]: _plain(self.attribute(name), self._empty_text)
+            for name in self.owners.get(owner, ())
+        }
         outdated = self.outdated.get(owner, {})
         heard = {name: value for name, value in plain.items() if name not in outdated}
         return self.inherited.get(owner, {}) | heard
@@ -230,7 +235,7 @@ def _fill_whole(read: Callable[[int, Values], None], holed: str, row: int, out: 
             raise HeadraceError(holed)
 
 
-def _plain(value: Any) -> Any:
+def _plain(value: Any, empty_text: str) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist() if value.dtype.kind != "c" and np.isfinite(value).all() else None
-    return EMPTIED if value == "" else value or None
+    return empty_text if value == "" else value or None

@@ -168,8 +168,9 @@ class SstStream:
             raise HeadraceError(
                 f"ADIOS2 cannot read {self._name} as FFS: write it with the default MarshalMethod."
             )
+        empties_lists = not self._verbose_log.uses_bp
         while (status := self._begin_step()) == adios.StepStatus.OK:
-            yield Step(self._io, self._engine)
+            yield Step(self._io, self._engine, empties_lists)
             self._verbose_log.trim()
         if status != adios.StepStatus.EndOfStream:
             raise self.broken()

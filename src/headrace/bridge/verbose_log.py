@@ -19,6 +19,7 @@ from headrace.core import memory_files
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
 KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
 USES_FFS = b"Writer is doing FFS-based marshalling"
+USES_BP = b"Writer is doing BP-based marshalling"
 LEVEL = 3  # a few lines a step
 ROTATE_BYTES = 1 << 16
 
@@ -75,6 +76,11 @@ class VerboseLog:
     def uses_ffs(self) -> bool:
         """Likewise."""
         return USES_FFS in self._scan(self.descriptor)
+
+    @property
+    def uses_bp(self) -> bool:
+        """Likewise."""
+        return USES_BP in self._scan(self.descriptor)
 
     def _begin_file(self) -> None:
         self._files.append(memory_files.create("headrace-sst"))
