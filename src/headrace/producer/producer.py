@@ -20,6 +20,7 @@ from headrace.core.settings.config import SimulationSettings
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
+from headrace.producer.arguments import checked_step
 from headrace.producer.budget import Stopwatch, work_done
 from headrace.producer.errands import (
     ERRAND_S,
@@ -31,7 +32,8 @@ from headrace.producer.errands import (
 )
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
-from headrace.producer.rank import Rank, Receipt, checked_step
+from headrace.producer.rank import Rank
+from headrace.producer.receipt import Receipt
 from headrace.producer.share import RingShare
 from headrace.ring import declaration
 from headrace.ring.endings import leave_ending

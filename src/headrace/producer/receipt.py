@@ -1,0 +1,92 @@
+"""A put while the rank decides about it, and what its caller is told afterwards."""
+
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from headrace.core.samples import PutId
+from headrace.core.stored.records import Reason
+from headrace.producer.chains import Chain
+from headrace.producer.draws import KindDraws
+from headrace.producer.kinds import Known
+from headrace.producer.outline import Outline
+from headrace.ring.writer import PublishedEntry
+
+if TYPE_CHECKING:
+    from headrace.producer.rank import Rank
+
+RING_FULL = Reason.RING_FULL  # an enum is slow to look in
+
+
+class Receipt(Struct, gc=False, eq=False):
+    """What `put` did with its samples. It works their indices out only when they are asked for.
+
+    Attributes:
+        rank (int): With `incarnation`, `step` and `kind`, which samples these are.
+        first (int): How many samples the step's earlier puts of this kind had.
+        offered (int): How many were put.
+        kept (int): How many were copied, and so may be trained on.
+    """
+
+    rank: int
+    incarnation: int
+    step: int
+    kind: str
+    first: int
+    offered: int
+    kept: int
+    _owner: "Rank"
+    _wanted: int
+    _cut: Reason
+    _entry: PublishedEntry | None  # None if it got no slot, and is only counted
+    _tally_serial: int
+    _tally_samples: int
+
+    @property
+    def dropped(self) -> dict[str, int]:
+        """How many of the rest were dropped for each reason."""
+        counts = {self._cut: self._wanted - self.kept, Reason.KEEP_RATE: self.offered - self._wanted}
+        return {str(reason): count for reason, count in counts.items() if count}
+
+    @property
+    def staged(self) -> bool:
+        """Turns true once a stager has had every kept sample and the ledger knows it. It never waits."""
+        if self._entry is None:
+            return self._owner.is_counted(self._tally_serial, self._tally_samples)
+        return self._owner.is_staged(self._entry)
+
+    def indices(self, reason: str | None = None) -> NDArray[np.int64]:
+        """The indices within this put that were kept, or dropped for that reason, in ascending order."""
+        dropped = {self._cut: (self.kept, self._wanted), Reason.KEEP_RATE: (self._wanted, self.offered)}
+        lo, hi = (0, self.kept) if reason is None else dropped.get(Reason(reason), (0, 0))
+        put = PutId(self.rank, self.incarnation, self.step, self.kind, self.offered, self.first)
+        return np.sort(self._owner.draw(put).indices(lo, hi))
+
+    def __repr__(self) -> str:
+        return (
+            f"Receipt(rank={self.rank}, step={self.step}, kind={self.kind!r}, "
+            f"offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
+        )
+
+
+class Put(Struct, gc=False):
+    """One whose arguments are good, and what becomes of it."""
+
+    id: PutId
+    known: Known
+    draws: KindDraws
+    outline: Outline
+    box: int
+    began: float
+    keep_share: float
+    wanted: int  # the priorities that the keep rate leaves
+    allowed: int = 0  # those that its draw leaves
+    odds: float = 1.0  # that its draw left any
+    kept: int = 0
+    reason: Reason = RING_FULL  # for those that were wanted and not kept
+    is_target: bool = False
+    chain: Chain | None = None  # that waited for it
+    stop_at: float = 0.0  # when its copying must stop
+    copied_bytes: float = 0.0  # also in vain
