@@ -75,6 +75,10 @@ class Declaration(ctypes.Structure):
         ("edge", c_int64),
         ("domain", Axes),
         ("coarsen", c_int64),
+        ("shared", c_char_p),
+        ("max_weight", c_int64),
+        ("particles", c_char_p),
+        ("cells_reversed", c_int64),
     )
 
 
@@ -132,9 +136,16 @@ class Producer:
             attributes=attributes and json.dumps(attributes).encode(),
             axes=Axes(*axes) if axes else None,
             match=match.encode() or None,
+            shared=",".join(rules.pop("shared", ())).encode() or None,
+            particles=",".join(map("/".join, rules.pop("particles", {}).items())).encode() or None,
             **{name: rule for name, rule in rules.items() if rule is not None},
         )
         self._check(self.library.headrace_declare(self.handle, kind.encode(), byref(declaration)))
+
+    def wants(self, step: int, kind: str) -> bool:
+        answer = ctypes.c_bool()
+        self._check(self.library.headrace_wants(self.handle, c_int64(step), kind.encode(), byref(answer)))
+        return answer.value
 
     def put(self, step: int, *, kind: str, origin: tuple[int, ...] = (), **arrays: Any) -> Receipt:
         arrays = {name: np.asarray(each) if np.isscalar(each) else each for name, each in arrays.items()}

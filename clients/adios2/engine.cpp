@@ -238,7 +238,12 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         if (auto found = known.find(variable); found != known.end()) return found->second;
         const Kind *kind = needed_by(variable);
         Written *written = kind ? &blocks.by_variable[variable] : nullptr;
-        if (written) written->name = variable, written->is_spared = kind->has_domain;
+        if (written) {
+            std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(variable) : "";
+            written->name = variable;
+            // Every box needs a shared array, so it has no turn of its own.
+            written->is_spared = kind->has_domain || kind->shares(name_in_kind(m_IO, iteration, *kind, variable));
+        }
         return known[variable] = written;
     }
 

@@ -334,9 +334,12 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
         throw Mistake("Give `species` and `moving` only for openPMD.");
     std::string root = frame.root(kind);
     Variables variables;
+    Arrays shared;
     for (const auto &[variable, written] : frame.blocks.by_variable) {
         std::string name = name_in_kind(frame.io, frame.iteration, kind, variable);
-        if (!name.empty() && !written.blocks.empty()) variables[name] = &written;
+        if (name.empty() || written.blocks.empty()) continue;
+        if (kind.shares(name)) shared[name] = written.all_blocks();
+        else variables[name] = &written;
     }
     if (is_openpmd && !variables.empty() && frame.io.AttributeType("/openPMD").empty())
         throw Mistake("Let every rank write the attributes, which have the units and the constants: leave out "
@@ -392,7 +395,7 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
         }
     }
     for (Box &box : boxes) {
-        if (!box.stand_in) complete(kind, frame, root, box);
+        if (!box.stand_in) complete(kind, frame, root, shared, box);
         else if (box.stand_in->origin.empty()) box.origin.clear();
     }
     return boxes;
@@ -493,7 +496,7 @@ Block Intake::repeated(const Scalar &scalar, const Numbers &count) {
 }
 
 // Adds what is not a block to the box, and gives its fields the names that the trainer will see.
-void Intake::complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box) {
+void Intake::complete(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &shared, Box &box) {
     const Block first = box.fields.begin()->second;
     bool has_one_number = std::all_of(box.fields.begin(), box.fields.end(), [&](const auto &field) {
         return field.second.number == first.number && field.second.among == first.among;
@@ -517,11 +520,18 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
                                         frame.blocks));
         else if (!openpmd::is_offset(kind, name)) add(name, block);
     }
+    for (const std::string &name : kind.shared) {
+        const Block *block = shared.count(name) && shared.at(name).size() == 1 ? &shared.at(name)[0] : nullptr;
+        if (!block || (!block->shape.empty() && block->count != block->shape))
+            throw Mistake("Put all of " + quoted(name) + " once in each step, on every rank that has a block, " +
+                          "since it is `shared`.");
+        add(name, *block);
+    }
     for (const std::string &name : kind.scalars)
         add(name, repeated(frame.scalar(name, has_one_number ? &first : nullptr), {}));
     for (const auto &[name, renamed] : kind.rename)
         if (!fields.count(renamed)) throw Mistake("Rename only what the kind has, not " + quoted(name) + ".");
-    if (tile.empty() && !kind.bunch && !kind.target_after) {
+    if (tile.empty() && !kind.bunch && !kind.target_after && !kind.max_weight) {
         add("@position", positions(box.origin[0], first.count[0], frame.blocks));
         box.origin.clear();
     }
@@ -534,6 +544,8 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     std::copy(tile.begin(), tile.end(), declared.tile);
     std::copy(domain.begin(), domain.end(), declared.domain);
     declared.coarsen = kind.coarsen;
+    declared.shared = kind.shared.empty() ? nullptr : kind.shared_fields.c_str();
+    declared.max_weight = kind.max_weight;
     std::copy(kind.halo.begin(), kind.halo.end(), declared.halo);
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);
     for (size_t axis = 0; axis < kind.periodic.size(); axis++) // see check_seams

@@ -62,7 +62,7 @@ class Intake {
     void join_domain(std::vector<Box> &boxes);
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     Numbers find_constants(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &arrays);
-    void complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box);
+    void complete(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &shared, Box &box);
     Block repeated(const Scalar &scalar, const Numbers &count);
 
     bool has_names = false, has_begun = false;

@@ -43,10 +43,15 @@ struct Outline {
     int64_t bytes = 0;
 
     Outline(const Box &stand_in, const Kind &kind) {
-        for (const headrace_field &field : fields_of(stand_in))
-            if (field.ndim && (fields.empty() || field.name == kind.match)) fields.push_back(field);
+        std::vector<headrace_field> shared;
+        for (const headrace_field &field : fields_of(stand_in)) {
+            if (kind.shares_field(field.name)) shared.push_back(field);
+            else if (field.ndim && (fields.empty() || field.name == kind.match)) fields.push_back(field);
+        }
+        fields.insert(fields.end(), shared.begin(), shared.end());
         for (const auto &[name, block] : stand_in.fields) // a scalar is in each row, unless the kind is cut
-            bytes += block.bytes() * (!block.count.empty() ? 1 : stand_in.origin.empty() ? fields[0].shape[0] : 0);
+            if (!kind.shares_field(name))
+                bytes += block.bytes() * (!block.count.empty() ? 1 : stand_in.origin.empty() ? fields[0].shape[0] : 0);
     }
 };
 

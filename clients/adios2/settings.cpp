@@ -97,6 +97,9 @@ struct Parameter {
 void set(Kind &kind, const std::string &word, const Parameter &given) {
     if (word == "take") kind.take = given.names();
     else if (word == "scalars") kind.scalars = given.names();
+    else if (word == "shared") kind.shared = given.names();
+    else if (word == "weight") kind.weight = given.name();
+    else if (word == "max_weight") kind.max_weight = given.one(given.numbers(1));
     else if (word == "species") kind.species = given.name();
     else if (word == "rename") kind.rename = given.pairs();
     else if (word == "optional") kind.optional = given.one(given.flags());
@@ -118,7 +121,8 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
         throw Mistake(
             "Correct the parameter " + given.key +
             ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, local, tile, axes, "
-            "domain, coarsen, halo, ghosts, periodic, edge, bunch, target_after, targets or match.");
+            "domain, coarsen, halo, ghosts, periodic, edge, bunch, target_after, targets, match, shared, weight "
+            "or max_weight.");
 }
 
 // The C client checks the rest, when the kind is declared.
@@ -148,6 +152,15 @@ void complete(Kind &kind) {
             throw Mistake("Give " + start + word + " a value for each axis of the `tile`.");
     }
     if (kind.repeats_edge && !axes) throw Mistake("Give " + start + "edge" + with_tile);
+    if (kind.weight.empty() != !kind.max_weight) throw Mistake("Give " + start + "weight and `max_weight` together.");
+    if (kind.max_weight) {
+        if (!std::count(kind.scalars.begin(), kind.scalars.end(), kind.weight)) kind.scalars.push_back(kind.weight);
+        kind.rename[kind.weight] = "weight";
+    }
+    for (const std::string &name : kind.shared) {
+        if (!kind.take.empty()) kind.take.push_back(name);
+        kind.shared_fields += (kind.shared_fields.empty() ? "" : ",") + kind.renamed(name);
+    }
     if (!kind.species.empty() && kind.target_after && kind.match.empty()) kind.match = kind.renamed("id");
 }
 
@@ -160,6 +173,12 @@ bool is_under(const std::string &array, const std::string &wanted) {
 bool Kind::takes(const std::string &array) const {
     return take.empty() ||
            std::any_of(take.begin(), take.end(), [&](const auto &wanted) { return is_under(array, wanted); });
+}
+
+bool Kind::shares(const std::string &array) const { return std::count(shared.begin(), shared.end(), array); }
+
+bool Kind::shares_field(const std::string &field) const {
+    return std::any_of(shared.begin(), shared.end(), [&](const auto &name) { return renamed(name) == field; });
 }
 
 std::string Kind::renamed(const std::string &field) const {

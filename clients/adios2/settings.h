@@ -18,14 +18,20 @@ struct Kind {
     bool has_domain = false;
     Numbers domain; // empty for `global`, which takes the arrays' shape
     int64_t coarsen = 1;
+    Names shared;             // arrays that each sample gets whole
+    std::string shared_fields; // their names after renaming, as the C client takes them
+    std::string weight;       // the scalar that says what a box weighs
+    int64_t max_weight = 0;
 
     auto cut() const {
         return std::tie(tile, axes, halo, ghosts, periodic, repeats_edge, bunch, target_after, targets, match,
-                        has_domain, domain, coarsen);
+                        has_domain, domain, coarsen, shared_fields, max_weight);
     }
 
     // `E` takes `E` itself, and `E/x`, `E/y` and so on. With no `take`, every array is taken.
     bool takes(const std::string &array) const;
+    bool shares(const std::string &array) const;
+    bool shares_field(const std::string &field) const; // by its name after renaming
     std::string renamed(const std::string &field) const;
 };
 

@@ -22,6 +22,10 @@ module headrace_binding
         type(c_ptr) :: attributes = c_null_ptr, match = c_null_ptr, axes = c_null_ptr
         integer(c_int64_t) :: targets = 0, edge = 0
         integer(c_int64_t) :: domain(max_axes) = 0, coarsen = 0
+        type(c_ptr) :: shared = c_null_ptr
+        integer(c_int64_t) :: max_weight = 0
+        type(c_ptr) :: particles = c_null_ptr
+        integer(c_int64_t) :: cells_reversed = 1
     end type
 
     type, bind(c) :: headrace_receipt
@@ -55,6 +59,14 @@ module headrace_binding
             type(c_ptr), value :: out
             character(kind=c_char), intent(in) :: kind(*)
             type(c_declaration), intent(in) :: declaration
+        end function
+
+        integer(c_int) function c_wants(out, step, kind, wants) bind(c, name="headrace_wants")
+            import :: c_bool, c_char, c_int, c_int64_t, c_ptr
+            type(c_ptr), value :: out
+            integer(c_int64_t), value :: step
+            character(kind=c_char), intent(in) :: kind(*)
+            logical(c_bool), intent(out) :: wants
         end function
 
         integer(c_int) function c_put(out, step, kind, part, origin, origin_axes, fields, field_count, receipt) &

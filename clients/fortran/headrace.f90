@@ -25,7 +25,7 @@ module headrace
         character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
-        procedure :: reserve, staged, free
+        procedure :: reserve, wants, staged, free
         ! Generic, because gfortran then refuses to compile a call with an assumed-size array.
         ! At run time, `a(0:*)` cannot be told from an empty one.
         procedure, private :: put_fields
@@ -84,52 +84,54 @@ contains
     end subroutine
 
     subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen)
+                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen, shared, &
+                                max_weight, particles)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
-        integer, intent(in), optional :: domain(:), coarsen
+        integer, intent(in), optional :: domain(:), coarsen, max_weight
         integer(c_int32_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
-        character(*), intent(in), optional :: match, attributes, edge
+        character(*), intent(in), optional :: match, attributes, edge, shared, particles
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
         if (present(origin)) widened = origin
         call declare(self, kind, tile, halo, ghosts, periodic, widened, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge, whole, domain, coarsen)
+                     stat, errmsg, axes, targets, edge, whole, domain, coarsen, shared, max_weight, particles)
     end subroutine
 
     subroutine declare_at_int64(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen)
+                                attributes, stat, errmsg, axes, targets, edge, whole, domain, coarsen, shared, &
+                                max_weight, particles)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
-        integer, intent(in), optional :: domain(:), coarsen
+        integer, intent(in), optional :: domain(:), coarsen, max_weight
         integer(c_int64_t), intent(in) :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
-        character(*), intent(in), optional :: match, attributes, edge
+        character(*), intent(in), optional :: match, attributes, edge, shared, particles
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         call declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge, whole, domain, coarsen)
+                     stat, errmsg, axes, targets, edge, whole, domain, coarsen, shared, max_weight, particles)
     end subroutine
 
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
     !> `axes` are those that the tile's sizes are for, counted from 1, or from -1 for the last.
     subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                       stat, errmsg, axes, targets, edge, whole, domain, coarsen)
+                       stat, errmsg, axes, targets, edge, whole, domain, coarsen, shared, max_weight, particles)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
-        integer, intent(in), optional :: domain(:), coarsen
+        integer, intent(in), optional :: domain(:), coarsen, max_weight
         integer(c_int64_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:), whole
-        character(*), intent(in), optional :: match, attributes, edge
+        character(*), intent(in), optional :: match, attributes, edge, shared, particles
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         type(c_declaration) :: declared
-        character(:, c_char), allocatable, target :: json, ids
+        character(:, c_char), allocatable, target :: json, ids, uncut, cells
         integer(c_int64_t), target :: along(max_axes)
         integer :: cut
         integer(c_int) :: status
@@ -170,6 +172,15 @@ contains
         if (present(match)) then
             ids = c_text(match, "")
             declared%match = c_loc(ids)
+        end if
+        if (present(max_weight)) declared%max_weight = merge(max_weight, -1, max_weight > 0)
+        if (present(shared)) then
+            uncut = c_text(shared, "")
+            declared%shared = c_loc(uncut)
+        end if
+        if (present(particles)) then
+            cells = c_text(particles, "")
+            declared%particles = c_loc(cells)
         end if
         if (present(attributes)) then
             json = c_text(attributes, "")
@@ -325,6 +336,18 @@ contains
         end if
         if (present(receipt)) receipt = got
     end subroutine
+
+    !> Whether that step's puts of the kind may read their arrays. If not, put all the same: the arrays may be stale.
+    logical function wants(self, step, kind, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: step
+        character(*), intent(in), optional :: kind
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        logical(c_bool) :: answer
+        call report(self, c_wants(self%handle, wide(step), c_text(kind, "default"), answer), stat, errmsg)
+        wants = answer
+    end function
 
     logical function staged(self, receipt)
         class(headrace_producer), intent(in) :: self

@@ -42,6 +42,7 @@ class Declaration(c.Structure):
         *words("targets", "edge"),
         ("domain", Axes),
         *words("coarsen"),
+        *[("shared", c.c_char_p), *words("max_weight"), ("particles", c.c_char_p), *words("cells_reversed")],
     )
 
 
@@ -95,10 +96,13 @@ class NativeProducer:
 
     def declare(
         self, kind, *, tile=(), origin=None, bunch=None, target_after=None, match=None, attributes=None,
-        axes=None, targets=None, edge=None, whole=False, coarsen=0, **per_axis,
+        axes=None, targets=None, edge=None, whole=False, coarsen=0, shared=(), max_weight=0, particles=None,
+        **per_axis,
     ):  # fmt: skip
         declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
-        declared.coarsen = coarsen
+        declared.coarsen, declared.max_weight = coarsen, max_weight
+        declared.shared = ",".join(shared).encode() or None
+        declared.particles = ",".join(map("/".join, (particles or {}).items())).encode() or None
         declared.match = None if match is None else match.encode()
         declared.targets, declared.edge = targets or 0, {None: 0, "repeat": 1}.get(edge, -1)
         if axes is not None:
@@ -114,7 +118,14 @@ class NativeProducer:
             )
         self._check(self.library.headrace_declare(self.handle, text(kind), c.byref(declared)))
 
+    def wants(self, step, kind=None):
+        answer = c.c_bool()
+        self._check(self.library.headrace_wants(self.handle, c.c_int64(step), text(kind), c.byref(answer)))
+        return answer.value
+
     def put(self, step, kind=None, origin=None, part=None, **values):
+        for species in [name for name, value in values.items() if isinstance(value, dict)]:
+            values |= {f"{species}/{name}": rows for name, rows in values.pop(species).items()}
         alive, receipt = [], Receipt()
         fields = (Field * len(values))(*(_field(name, value, alive) for name, value in values.items()))
         step = c.c_int64(operator.index(step))

@@ -1,7 +1,7 @@
 import pytest
 
 pytest.register_assert_rewrite(
-    "tests.plugin.rig", "tests.bridge.rig", "tests.system.rig", "tests.spanning.others"
+    "tests.plugin.rig", "tests.bridge.rig", "tests.system.rig", "tests.spanning.others", "tests.puts.play"
 )
 
 from tests.plugin.rig import Rig, build  # noqa: E402

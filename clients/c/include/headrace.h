@@ -110,6 +110,11 @@ typedef struct {
      * Every rank must put the kind at each of its steps, with a shape of 0 if it has no box. */
     int64_t domain[HEADRACE_MAX_AXES];
     int64_t coarsen; /* with a `domain`: average cubes of so many cells a side */
+    /* docs/guides/rich-puts.md explains the rest. */
+    const char *shared; /* small arrays that each sample gets whole, with commas between their names */
+    int64_t max_weight; /* a power of two, up to 1,024. A field named "weight" then says how much each sample weighs. */
+    const char *particles;  /* the field of each species' cells, as "e/cell,i/cell". Its others are "e/v" and so on. */
+    int64_t cells_reversed; /* 1 if those list the tile's last axis first, as Fortran's do */
 } headrace_declaration;
 
 /* What became of one put: offered = kept + the four counts of drops. It needs no freeing. */
@@ -145,6 +150,11 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes);
 /* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default".
  * If a kind's first declaration fails, so do its puts, until one succeeds. */
 headrace_status headrace_declare(headrace *out, const char *kind, const headrace_declaration *declaration);
+
+/* Whether that step's puts of the kind may read their arrays. If not, put all the same, and the arrays may be stale.
+ * Once a kind has been asked about, ask before each of its steps, and at most 16 steps ahead. Ranks may answer
+ * differently. If the call fails, `*wants` is true. */
+headrace_status headrace_wants(headrace *out, int64_t step, const char *kind, bool *wants);
 
 /* The arrays may be reused once this returns. `receipt` may be NULL. A rank may have 256 kinds, and put each
  * any number of times in a step. Beyond about 4,000 puts in a step, the rest are only counted as dropped. */

@@ -58,10 +58,16 @@ static int64_t corners_before(const headrace_declaration *declared, int axis, in
     return round_up(cell > whole - tile ? whole : MAX(0, cell), tile) / tile;
 }
 
-int64_t hr_domain_tiles(const headrace_declaration *declared) {
+int64_t hr_owned(const headrace_declaration *declared, int axis, int64_t at, int64_t size, int64_t step, int64_t *first) {
+    at -= (int64_t)(XXH3_64bits_withSeed(&step, sizeof step, (uint64_t)axis) % (uint64_t)declared->tile[axis]);
+    *first = corners_before(declared, axis, at);
+    return corners_before(declared, axis, at + size) - *first;
+}
+
+double hr_gate(const headrace_declaration *declared, double share) {
     int64_t tiles = 1;
     for (int axis = 0; axis < declared->mesh_axes; axis++) tiles *= corners_before(declared, axis, INT64_MAX);
-    return tiles;
+    return MIN(1, (double)tiles * share * (double)MAX(1, declared->max_weight));
 }
 
 typedef struct {
@@ -118,10 +124,9 @@ headrace_status hr_place_box(Fields *fields, const headrace_declaration *declare
     TRY(check_box(declared, origin, inner, rank, step));
     *samples = 1;
     for (int axis = 0; axis < declared->mesh_axes; axis++) {
-        uint64_t anchor = XXH3_64bits_withSeed(&step, sizeof step, (uint64_t)axis) % (uint64_t)declared->tile[axis];
-        int64_t from = origin[axis] - (int64_t)anchor;
-        *samples *= corners_before(declared, axis, from + inner[axis]) - corners_before(declared, axis, from);
-        fields->bytes = fields->bytes / sizes[axis] * inner[axis];
+        int64_t first;
+        *samples *= hr_owned(declared, axis, origin[axis], inner[axis], step, &first);
+        fields->bytes = (fields->bytes - fields->particle_bytes) / sizes[axis] * inner[axis] + fields->particle_bytes;
     }
     return HEADRACE_OK;
 }

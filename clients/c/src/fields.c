@@ -76,7 +76,7 @@ static headrace_status check_offsets(Field *field, double stop_at) {
     return HEADRACE_OK;
 }
 
-static headrace_status check_field(Field *field, double stop_at) {
+headrace_status hr_check_field(Field *field, double stop_at) {
     const headrace_field *given = &field->given;
     if (!hr_is_plain_name(given->name))
         return hr_fail(
@@ -95,11 +95,6 @@ static int by_name(const void *one, const void *other) {
     return strcmp(((const Field *)one)->given.name, ((const Field *)other)->given.name);
 }
 
-static int by_name_with_scalars_last(const void *one, const void *other) {
-    int later = !((const Field *)one)->given.ndim - !((const Field *)other)->given.ndim;
-    return later ? later : by_name(one, other);
-}
-
 static const Field *first_array(const Fields *fields) {
     for (int i = 0; i < fields->count; i++)
         if (fields->list[i].given.ndim) return &fields->list[i];
@@ -114,7 +109,7 @@ headrace_status hr_check_fields(Fields *fields, const headrace_field *given, int
     fields->scalars = list + count;
     for (int i = 0; i < count; i++) {
         list[i].given = given[i];
-        TRY(check_field(&list[i], stop_at));
+        TRY(hr_check_field(&list[i], stop_at));
         if ((fields->bytes += list[i].bytes) > MAX_PUT_BYTES)
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Check the shapes: no machine holds arrays as large as these.");
@@ -140,12 +135,6 @@ uint64_t hr_outline_hash(const headrace_field *given, int count) {
         hash = XXH3_64bits_withSeed(one->shape, (size_t)MAX(1, one->ndim) * sizeof *one->shape, hash);
     }
     return hash;
-}
-
-void hr_set_scalars_aside(Fields *fields) {
-    qsort(fields->list, (size_t)fields->count, sizeof(Field), by_name_with_scalars_last);
-    for (; !fields->list[fields->count - 1].given.ndim; fields->count--) fields->scalar_count++;
-    fields->scalars = fields->list + fields->count;
 }
 
 headrace_status hr_count_samples(Fields *fields, int64_t *samples) {

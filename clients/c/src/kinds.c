@@ -8,6 +8,7 @@
 #include "domain.h"
 #include "status.h"
 #include "text.h"
+#include "uncut.h"
 #include "whole.h"
 
 static Kind **bucket_of(Kinds *kinds, const char *name) {
@@ -36,7 +37,7 @@ headrace_status hr_find_kind(Kinds *kinds, const char *name, Kind **kind) {
 
 void hr_forget_unused_kind(Kinds *kinds) {
     Kind *newest = kinds->newest;
-    if (!newest || newest->schema || newest->is_misdeclared) return;
+    if (!newest || newest->schema || newest->is_misdeclared || newest->answers.count) return;
     if (newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
     kinds->newest = newest->next;
     kinds->count--;
@@ -45,11 +46,20 @@ void hr_forget_unused_kind(Kinds *kinds) {
     hr_free_kinds(newest);
 }
 
+enum { TEXTS = 4 };
+
+static const char **text_of(headrace_declaration *declared, int number) {
+    return (const char **[TEXTS]){&declared->attributes, &declared->match, &declared->shared, &declared->particles}[number];
+}
+
+static void free_texts(headrace_declaration *declared) {
+    for (int number = 0; number < TEXTS; number++) free((char *)*text_of(declared, number));
+}
+
 void hr_free_kinds(Kind *kinds) {
     for (Kind *next; kinds; kinds = next) {
         next = kinds->next;
-        free((char *)kinds->declared.attributes);
-        free((char *)kinds->declared.match);
+        free_texts(&kinds->declared);
         free(kinds->schema);
         free(kinds->boxes.places);
         free(kinds->spanning.begun);
@@ -95,7 +105,7 @@ static bool may_be_meant(const Kind *kind, const Fields *fields) {
     if (!axes && !kind->declared.attributes) return false;
     for (int i = 0; i < fields->count; i++) {
         const headrace_field *given = &fields->list[i].given;
-        bool can_be_cut = !given->ndim || (!given->offsets && given->ndim >= axes);
+        bool can_be_cut = hr_role_of(given, &kind->declared) != MESH || (!given->offsets && given->ndim >= axes);
         if (kind->schema ? !has_field(kind, given->name) : axes && !can_be_cut) return false;
     }
     return true;
@@ -111,16 +121,16 @@ headrace_status hr_check_unnamed(const Kinds *kinds, const Fields *fields) {
 }
 
 static bool same_but_for_origin(headrace_declaration one, headrace_declaration other) {
-    if (strcmp(one.attributes ? one.attributes : "{}", other.attributes ? other.attributes : "{}"))
-        return false;
-    if (strcmp(one.match ? one.match : "", other.match ? other.match : "")) return false;
+    for (int number = 0; number < TEXTS; number++) {
+        const char **a = text_of(&one, number), **b = text_of(&other, number), *none = number ? "" : "{}";
+        if (strcmp(*a ? *a : none, *b ? *b : none)) return false;
+        *a = *b;
+    }
     if (!one.axes != !other.axes || one.mesh_axes != other.mesh_axes) return false;
     if (one.axes && memcmp(one.axes, other.axes, (size_t)one.mesh_axes * sizeof *one.axes)) return false;
     one.coarsen = MAX(1, one.coarsen);
     other.coarsen = MAX(1, other.coarsen);
     one.axes = other.axes;
-    one.attributes = other.attributes;
-    one.match = other.match;
     memcpy(one.origin, other.origin, sizeof one.origin);
     return !memcmp(&one, &other, sizeof one);
 }
@@ -132,17 +142,15 @@ headrace_status hr_declare(Kind *kind, const headrace_declaration *declaration) 
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Declare the kind '%s' before its first put: now only `origin` may change.",
                        kind->name);
-    char *attributes = NULL, *match = NULL;
-    if (declaration->attributes && !(attributes = strdup(declaration->attributes))) return hr_no_memory();
-    if (declaration->match && !(match = strdup(declaration->match))) {
-        free(attributes);
-        return hr_no_memory();
+    headrace_declaration own = *declaration;
+    bool lacks_memory = false;
+    for (int number = 0; number < TEXTS; number++) {
+        const char **text = text_of(&own, number);
+        lacks_memory |= *text && !(*text = strdup(*text));
     }
-    free((char *)kind->declared.attributes);
-    free((char *)kind->declared.match);
-    kind->declared = *declaration;
-    kind->declared.attributes = attributes;
-    kind->declared.match = match;
+    free_texts(lacks_memory ? &own : &kind->declared);
+    if (lacks_memory) return hr_no_memory();
+    kind->declared = own;
     if (declaration->axes)
         kind->declared.axes = memcpy(kind->axes, declaration->axes, (size_t)declaration->mesh_axes * 8);
     return HEADRACE_OK;
@@ -154,6 +162,19 @@ static void write_numbers(FILE *text, const char *before, const int64_t *numbers
     fputc(']', text);
 }
 
+static void write_names(FILE *text, const char *key, const char *names) {
+    if (!names) return;
+    fprintf(text, ",\"%s\":[\"", key);
+    for (; *names; names++) {
+        if (*names == ',') fputs("\",\"", text);
+        else fputc(*names, text);
+    }
+    fputs("\"]", text);
+}
+
+/* Those that a field's shape in the schema leaves out. */
+static int skipped_axes(const Field *field, int cut_axes) { return field->role == MESH ? MAX(1, cut_axes) : field->role == PARTICLES; }
+
 static void write_cut(FILE *text, const headrace_declaration *declared) {
     write_numbers(text, ",\"cut\":{\"tile\":", declared->tile, declared->mesh_axes);
     write_numbers(text, ",\"halo\":", declared->halo, declared->mesh_axes);
@@ -161,6 +182,10 @@ static void write_cut(FILE *text, const headrace_declaration *declared) {
     if (declared->axes) write_numbers(text, ",\"along\":", declared->axes, declared->mesh_axes);
     if (hr_has_domain(declared)) write_numbers(text, ",\"domain\":", declared->domain, declared->mesh_axes);
     if (declared->coarsen > 1) fprintf(text, ",\"coarsen\":%ld", declared->coarsen);
+    if (declared->max_weight) fprintf(text, ",\"max_weight\":%ld", declared->max_weight);
+    write_names(text, "shared", declared->shared);
+    write_names(text, "particles", declared->particles);
+    if (declared->particles && declared->cells_reversed) fputs(",\"cells_reversed\":true", text);
     fputs(",\"periodic\":[", text);
     for (int axis = 0; axis < declared->mesh_axes; axis++)
         fprintf(text, axis ? ",%s" : "%s", declared->periodic[axis] ? "true" : "false");
@@ -169,37 +194,37 @@ static void write_cut(FILE *text, const headrace_declaration *declared) {
 }
 
 static void write_schema(FILE *text, const Fields *fields, const headrace_declaration *declared) {
-    int cut_axes = hr_cut_axes(declared), skipped = MAX(1, cut_axes);
+    int cut_axes = hr_cut_axes(declared);
     bool is_object = cut_axes || declared->attributes;
     fputs(is_object ? "{\"fields\":[" : "[", text);
-    for (int i = 0; i < fields->count; i++) {
-        const headrace_field *given = &fields->list[i].given;
-        fprintf(text, "%s[\"%s\",\"%s\"", i ? "," : "", given->name, given->dtype);
-        write_numbers(text, ",", given->shape + skipped, given->ndim - skipped);
-        fputs(given->offsets ? ",true]" : ",false]", text);
+    for (const Field *field = fields->list; field < fields->scalars + fields->scalar_count; field++) {
+        const headrace_field *given = &field->given;
+        int skipped = skipped_axes(field, cut_axes);
+        fprintf(text, "%s[\"%s\",\"%s\"", field > fields->list ? "," : "", given->name, given->dtype);
+        if (given->ndim) write_numbers(text, ",", given->shape + skipped, given->ndim - skipped);
+        else fputs(",null", text);
+        fputs(given->offsets || field->role == PARTICLES ? ",true]" : ",false]", text);
     }
-    for (const Field *scalar = fields->scalars; scalar < fields->scalars + fields->scalar_count; scalar++)
-        fprintf(text, ",[\"%s\",\"%s\",null,false]", scalar->given.name, scalar->given.dtype);
     fputc(']', text);
     if (declared->attributes) fprintf(text, ",\"attributes\":%s", declared->attributes);
     if (cut_axes) write_cut(text, declared);
     if (is_object) fputc('}', text);
 }
 
-static uint64_t hash_of(const Fields *fields, int skipped_axes) {
+static uint64_t hash_of(const Fields *fields, int cut_axes) {
     uint64_t hash = 0;
     for (const Field *field = fields->list; field < fields->scalars + fields->scalar_count; field++) {
         const headrace_field *given = &field->given;
         int64_t words[4 + HEADRACE_MAX_AXES] = {given->ndim, !given->offsets};
         memcpy(words + 2, given->dtype, strlen(given->dtype));
-        for (int axis = skipped_axes; axis < given->ndim; axis++) words[4 + axis] = given->shape[axis];
+        for (int axis = skipped_axes(field, cut_axes); axis < given->ndim; axis++) words[4 + axis] = given->shape[axis];
         hash = XXH3_64bits_withSeed(words, sizeof words, XXH3_64bits_withSeed(given->name, strlen(given->name), hash));
     }
     return hash;
 }
 
 headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer) {
-    uint64_t hash = hash_of(fields, MAX(1, hr_cut_axes(&kind->declared))); /* to print it takes far longer */
+    uint64_t hash = hash_of(fields, hr_cut_axes(&kind->declared)); /* to print it takes far longer */
     if (kind->schema && hash == kind->fields_hash) return HEADRACE_OK;
     char *schema = NULL;
     size_t bytes;

@@ -1,5 +1,6 @@
 /* What a rank remembers of each kind: its declaration and schema, and its share of time and room. */
 #pragma once
+#include "answers.h"
 #include "draws.h"
 #include "fields.h"
 #include "spanning.h"
@@ -32,6 +33,7 @@ typedef struct Kind {
     uint64_t fields_hash;            /* of what the schema says of its fields */
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     KindDraws draws;
+    Answers answers;
     Spanning spanning; /* if it has a domain */
     int64_t awaited_whole_in; /* the last budget in which each of its puts was a target, for rows with ids */
     SeenBoxes boxes;

@@ -355,6 +355,17 @@ headrace_status hr_note_missed_steps(headrace *out, const char *name, int64_t re
     return HEADRACE_OK;
 }
 
+headrace_status headrace_wants(headrace *out, int64_t step, const char *kind, bool *wants) {
+    if (!wants) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `bool`, not NULL.");
+    *wants = true;
+    TRY(check_alone(out));
+    headrace *interrupted = called;
+    called = out;
+    headrace_status status = hr_wants(&out->rank, step, kind, wants);
+    called = interrupted;
+    return status;
+}
+
 headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,
                              int field_count, headrace_receipt *receipt) {
     return headrace_put_at(out, step, kind, NULL, 0, fields, field_count, receipt);

@@ -20,6 +20,8 @@ typedef struct {
     const int64_t *origin;
     int origin_axes;
     Fields fields;
+    Weights weights;
+    Answer *answer; /* to headrace_wants, if its kind has been asked about */
     bool is_first;   /* of its step */
     int64_t number;  /* of its step's budget */
     int64_t room_bytes;
@@ -79,6 +81,25 @@ static headrace_status check_arrays(Rank *rank, Put *put, bool is_named, const h
     return HEADRACE_OK;
 }
 
+/* After a no, its arrays must not be read. */
+static bool is_stale(const Put *put) { return put->answer && !put->answer->is_yes; }
+
+static headrace_status find_answer(Put *put) {
+    Kind *kind = put->kind;
+    if (!kind->answers.count || (put->answer = hr_answer_at(&kind->answers, put->entry.step))) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT,
+                   "Ask `wants` about step %ld of the kind '%s' before its put, and at most %d steps ahead: it was "
+                   "asked about other steps, so these arrays may be stale.",
+                   put->entry.step, kind->name, REMEMBERED);
+}
+
+static headrace_status weigh(const Rank *rank, Put *put) {
+    if (!put->kind->declared.max_weight || !put->entry.samples) return HEADRACE_OK;
+    if (is_stale(put) || (rank->gathering.is_late && put->weights.given.ndim)) put->weights.given.name = NULL;
+    put->room_bytes += hr_aligned(put->entry.samples);
+    return hr_weigh(&put->weights, &put->fields, &put->kind->declared, put->origin, put->entry.step, put->entry.samples);
+}
+
 static headrace_status check_count(const Put *put) {
     if (put->entry.samples <= MAX_COUNT - put->entry.first) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
@@ -106,6 +127,7 @@ static headrace_status check_box(Rank *rank, Put *put, const headrace_field *giv
     TRY(hr_place_box(&put->fields, &kind->declared, put->origin, rank->settings.rank, put->entry.step,
                      &put->entry.samples));
     TRY(check_count(put));
+    TRY(weigh(rank, put));
     if (put->fields.bytes) TRY(find_box(put, 0));
     if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
     if (put->fields.bytes) TRY(hr_add_box(kind, put->entry.box, put->number, 2 * put->earlier_puts));
@@ -120,6 +142,8 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (kind->is_misdeclared)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Correct the declaration of the kind '%s', which failed.", kind->name);
     TRY(heed_part(rank, put));
+    TRY(find_answer(put));
+    if (kind->declared.max_weight) TRY(hr_split_weight(&put->weights, &given, &count));
     put->is_first = put->is_again || rank->step != step;
     const Budget *budget = &rank->budget;
     bool is_fresh = put->is_first && rank->step != NO_STEP; /* opening counts towards the first step */
@@ -135,6 +159,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     /* Any number of puts may copy nothing, so those of one outline are checked once. */
     bool is_likely_dropped = put->earlier_puts >= FIRST_PUTS && (kind->draws.now.share < 1 || spare_s <= 0 ||
                                                                  hr_slots_for_puts(&rank->writer) < 2);
+    is_likely_dropped &= !kind->declared.max_weight; /* whose weights need the arrays' sizes */
     uint64_t hash = is_likely_dropped && !rank->gathering.is_late ? hr_outline_hash(given, count) : 0;
     Outline *outline = &kind->outlines[hash % OUTLINES];
     bool is_known = hash && outline->hash == hash;
@@ -148,6 +173,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     }
     TRY(check_origin(put));
     TRY(check_count(put));
+    TRY(weigh(rank, put));
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
     TRY(find_box(put, rank->gathering.box));
@@ -196,7 +222,8 @@ static void reclaim(Rank *rank) {
 static bool ends_tally(const Put *put) { return !put->earlier_puts && hr_is_matched_by_id(&put->kind->declared); }
 
 static Size size_of(const Put *put) {
-    return (Size){put->entry.samples, put->fields.bytes, put->room_bytes, put->entry.keep_share};
+    return (Size){put->entry.samples, put->fields.bytes, put->room_bytes,
+                  hr_mean_share(&put->weights, put->entry.samples, put->entry.keep_share)};
 }
 
 /* These two make a put's draws, for the keep rate and for the kind's share. They return what it asks for. */
@@ -216,8 +243,8 @@ static Size draw_alone(Rank *rank, Put *put) {
     }
     if (won || put->is_target || !rank->draws.is_crowded || ends_tally(put))
         put->permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
-    double wanted = entry->keep_share * (double)entry->samples + put->permutation.dither;
-    entry->wanted = MIN(entry->samples, (int64_t)wanted);
+    if (!put->answer || put->answer->passes)
+        entry->wanted = hr_kept(&put->weights, entry->samples, entry->keep_share, entry->gate, put->permutation.dither);
     entry->cut_reason = draws->now.reason;
     put->allowed = (entry->wanted * won + put->pieces - 1) / put->pieces;
     return size_of(put);
@@ -232,9 +259,15 @@ static Size draw_in_common(Rank *rank, Put *put) {
     put->permutation = hr_draw(settings->seed, settings->rank, &put->entry, kind->name);
     double draw = hr_common_draw(settings->seed, hr_member(settings), kind->name, put->entry.step);
     if (hr_decide(&kind->spanning, &kind->draws, &kind->declared, &rank->writer, draw, put->permutation.dither,
-                  &put->entry, &size.keep_share))
+                  &put->weights, &put->entry, &size.keep_share))
         put->allowed = put->entry.wanted;
+    if (is_stale(put)) put->allowed = put->entry.wanted = 0;
     return size;
+}
+
+static double keep_share_of(Rank *rank, const Kind *kind) {
+    double keep_share = hr_keep_rate(&rank->writer) * hr_weight(&rank->settings, kind->name);
+    return MIN(1, keep_share);
 }
 
 /* Adds a put to its step, and makes its draws. */
@@ -252,9 +285,11 @@ static void enter(Rank *rank, Put *put) {
     if (!put->earlier_puts) hr_begin_kind(&rank->draws, draws, &put->kind->declared, &rank->budget, writer);
     entry->incarnation = writer->incarnation;
     entry->bytes = put->fields.bytes;
-    entry->name_at = put->kind->name_at;
-    double keep_share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name);
-    entry->keep_share = MIN(1, keep_share);
+    entry->name_at = (int32_t)put->kind->name_at;
+    bool is_fixed = put->answer && put->answer->is_fixed;
+    entry->keep_share = is_fixed ? put->answer->keep_share : keep_share_of(rank, put->kind);
+    entry->gate = is_fixed ? put->answer->gate : 1;
+    if (put->answer) put->answer->used_in = entry->incarnation, put->answer->used_at = entry->step;
 
     Size size = draws->is_common ? draw_in_common(rank, put) : draw_alone(rank, put);
     rank->budget.puts++;
@@ -308,7 +343,8 @@ static double copy_whole(Rank *rank, Put *put) {
     if (!keep && !put->is_target) return 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
     writer->takes_last = is_paired && !put->is_target && bytes > writer->most_bytes / FEW_COPIES;
-    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, &put->entry, keep, put->stop_at);
+    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, put->weights.classes, &put->entry,
+                                keep, put->stop_at);
     writer->takes_last = false;
     if (writer->chunk_count && is_paired)
         hr_extend_chain(&rank->chains, put->chain, bytes, hr_own_now_s() - put->began, keep);
@@ -321,13 +357,13 @@ static double copy_box(Rank *rank, Put *put, bool is_stopped) {
     const Kind *kind = put->kind;
     double done = 0;
     if (!put->fields.bytes) return 0;
-    if (!is_stopped && kind->spanning.is_awaited) {
+    if (!is_stopped && !is_stale(put) && kind->spanning.is_awaited) {
         bool may_fit = hr_may_fit(&kind->draws, size_of(put), writer);
         if (may_fit && put->stop_at) {
             /* Boxes that wait for other nodes may take half of the room. */
             hr_grow(writer, 2 * writer->extents.in_use + STEPS_OF_ROOM * put->room_bytes);
-            done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, &put->entry, put->allowed,
-                                 put->stop_at);
+            done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, put->weights.classes, &put->entry,
+                                 put->allowed, put->stop_at);
             hr_finish_copying();
         } else {
             put->entry.cut_reason = may_fit ? CUT_DEADLINE : CUT_RING_FULL;
@@ -416,7 +452,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     enter(rank, put);
     double copied_bytes = 0;
     bool is_common = put->kind->draws.is_common, is_stopped = load(&writer->ring->header.stopped);
-    bool asks = put->allowed || (put->is_target && entry->samples), is_late = !put->stop_at;
+    bool asks = !is_stale(put) && (put->allowed || (put->is_target && entry->samples)), is_late = !put->stop_at;
     bool has_slot = find_slot(rank, put, is_common || (asks && !is_late));
     if (asks && is_late && !is_common) entry->cut_reason = CUT_DEADLINE;
     if (!has_slot) {
@@ -460,6 +496,37 @@ headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part,
     if (!status) *receipt = carry_out(rank, &put, fields, field_count);
     else hr_forget_unused_kind(&rank->kinds);
     free(put.fields.list);
+    free(put.weights.others);
+    free(put.weights.classes);
     rank->gathering = (Gathering){0};
     return status;
+}
+
+headrace_status hr_wants(Rank *rank, int64_t step, const char *name, bool *wants) {
+    Kind *kind;
+    if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
+    TRY(hr_find_kind(&rank->kinds, name, &kind));
+    Answers *answers = &kind->answers;
+    const Answer *old = hr_answer_at(answers, step);
+    /* An answer holds until the rank has put that step and left it. */
+    if (old && (!old->used_in || (old->used_in == rank->writer.incarnation && old->used_at == rank->step))) {
+        *wants = old->is_yes;
+        return HEADRACE_OK;
+    }
+    if (!answers->count) answers->unasked_after = MIN(INT64_MAX - 1, rank->step) + 1;
+    Answer answer = {.step = step, .gate = 1};
+    if (load(&rank->writer.ring->header.stopped)) {
+        answer.is_fixed = true;
+    } else if (kind->schema) {
+        const Settings *settings = &rank->settings;
+        double draw = hr_has_domain(&kind->declared) ? hr_common_draw(settings->seed, hr_member(settings), kind->name, step)
+                                                     : hr_common_draw(rank->draws.seed, rank->asked++, "", 0);
+        answer = hr_answer(answers, step, &kind->declared, keep_share_of(rank, kind), draw);
+    } else {
+        answer.is_yes = answer.passes = true;
+        answers->unasked_after = MIN(INT64_MAX - 1, step) + 1;
+    }
+    hr_remember(answers, answer);
+    *wants = answer.is_yes;
+    return HEADRACE_OK;
 }

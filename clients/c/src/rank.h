@@ -19,6 +19,7 @@ typedef struct {
     Chains chains;
     bool was_brief; /* the latest put copied nothing, and came after many others of its step */
     int64_t step, step_bytes;
+    int64_t asked;      /* how many draws headrace_wants has made */
     int64_t looks_left; /* that this step may spend on reclaiming */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
     OffCore off_core;    /* in the present step */
@@ -31,3 +32,6 @@ void hr_heed_share(Rank *rank);
 /* Nothing is published until the end, and nothing at all if it fails. */
 headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
                        int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt);
+
+/* It changes `*wants` only if it succeeds. */
+headrace_status hr_wants(Rank *rank, int64_t step, const char *kind, bool *wants);

@@ -64,11 +64,13 @@ typedef struct {
 } OpenEntry;
 
 typedef struct {
-    int64_t incarnation, step, samples, wanted, kept, cut_reason, bytes, name_at, first_chunk;
+    int64_t incarnation, step, samples, wanted, kept, cut_reason, bytes;
+    int32_t name_at, first_chunk;
     double keep_share, blocked_ms, put_at, excused_ms;
     int32_t first;
     float odds;
     int64_t box;
+    double gate;
 } PutEntry;
 
 typedef struct {

@@ -7,7 +7,6 @@
 #include "domain.h"
 #include "status.h"
 
-#define MARGIN 2        /* on the gate */
 #define MOST_SLOTS 0.75 /* of a ring's, for one window */
 #define NEGLIGIBLE 1e-100 /* beside 1. An underflow would trap, if the simulation asks. */
 
@@ -28,7 +27,7 @@ static double power(double number, int64_t exponent) {
 }
 
 /* By Newton's method, which comes down to it from above. */
-static double root(double number, int64_t degree) {
+double hr_root(double number, int64_t degree) {
     double guess = 1;
     for (double next; guess; guess = next) {
         next = (guess * (double)(degree - 1) + number / power(guess, degree - 1)) / (double)degree;
@@ -86,7 +85,7 @@ static void begin_step(Spanning *kind, const PutEntry *entry, int64_t later_step
 }
 
 bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaration *declared, const Writer *writer,
-               double draw, double dither, PutEntry *entry, double *copied) {
+               double draw, double dither, const Weights *weights, PutEntry *entry, double *copied) {
     int64_t apart = MAX(1, declared->target_after), states = 1 + draws->later_steps;
     if (entry->step != kind->step || entry->incarnation != kind->incarnation) {
         begin_step(kind, entry, draws->later_steps, writer);
@@ -95,11 +94,10 @@ bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaratio
     kind->puts++;
     kind->bytes += (double)entry->bytes;
 
-    double gate = MIN(1, (double)hr_domain_tiles(declared) * entry->keep_share), cover = MIN(1, MARGIN * gate);
-    int64_t drawn = draw < gate ? (int64_t)(entry->keep_share / gate * (double)entry->samples + dither) : 0;
-    entry->wanted = MIN(entry->samples, drawn);
+    double gate = hr_gate(declared, entry->keep_share), cover = MIN(1, MARGIN * gate);
+    entry->wanted = draw < gate ? hr_kept(weights, entry->samples, entry->keep_share, gate, dither) : 0;
     *copied = 1 - power(1 - cover, states);
-    if (draws->now.share < 1) cover = 1 - root(1 - draws->now.share * *copied, states);
+    if (draws->now.share < 1) cover = 1 - hr_root(1 - draws->now.share * *copied, states);
     entry->cut_reason = draws->now.reason;
     if (!kind->fits) { /* no share would let it, and it would only take the other kinds' room */
         cover = *copied = 0;

@@ -1,6 +1,9 @@
 /* Which steps a rank copies of a kind that has a `domain`. producer/spanning.py specifies it, and has these names. */
 #pragma once
 #include "draws.h"
+#include "weights.h"
+
+#define MARGIN 2 /* on the gate */
 
 typedef struct {
     int64_t incarnation, step; /* of the kind's last put. The first is 0 until there has been one. */
@@ -21,7 +24,10 @@ headrace_status hr_prepare_spanning(Spanning *kind);
 /* Fills in the entry's `wanted`, `odds` and `box`, and its `cut_reason` for a lost draw. Returns whether the step
  * begins a window. `copied` is the share of its steps that the keep rate would have copied. */
 bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaration *declared, const Writer *writer,
-               double draw, double dither, PutEntry *entry, double *copied);
+               double draw, double dither, const Weights *weights, PutEntry *entry, double *copied);
 
 /* From 0 to 1, and the same on every rank of the member. */
 double hr_common_draw(uint64_t seed, int64_t member, const char *kind, int64_t step);
+
+/* Of a number from 0 to 1. */
+double hr_root(double number, int64_t degree);

@@ -1,17 +1,20 @@
 #include "whole.h"
 
+#include <math.h>
 #include <stdlib.h>
 #include <string.h>
 
 #include "domain.h"
 #include "status.h"
 #include "text.h"
+#include "uncut.h"
+#include "weights.h"
 
 #define MAX_NUMBER (INT64_C(1) << 61)
 enum { MAX_SAMPLE_BYTES = 1 << 30, MAX_ATTRIBUTES_BYTES = 1 << 16, ALIGNMENT = 64 };
 
 int hr_cut_axes(const headrace_declaration *declared) {
-    return declared->mesh_axes ? (int)declared->mesh_axes : declared->bunch || declared->target_after;
+    return declared->mesh_axes ? (int)declared->mesh_axes : declared->bunch || declared->target_after || declared->max_weight;
 }
 
 static bool within(int64_t number, int64_t least) { return least <= number && number <= MAX_NUMBER; }
@@ -68,6 +71,9 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
                            hr_cut_axes(declared));
     }
     TRY(hr_check_domain(declared));
+    if (declared->max_weight < 0 || declared->max_weight > MAX_WEIGHT || declared->max_weight & (declared->max_weight - 1))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `max_weight` as a power of two, from 1 to %d.", MAX_WEIGHT);
+    TRY(hr_check_uncut_names(declared));
     for (int axis = 0; axis < declared->mesh_axes && !declared->edge; axis++)
         if (declared->halo[axis] > declared->ghosts[axis] && !declared->periodic[axis])
             return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -126,7 +132,7 @@ static headrace_status move_axes(Field *field, const headrace_declaration *decla
 }
 
 static headrace_status check_name(const char *name, const headrace_declaration *declared) {
-    if (!strcmp(name, "@position") || !strcmp(name, "@matched") ||
+    if (!strcmp(name, "@position") || !strcmp(name, "@matched") || (declared->particles && strstr(name, "/@counts")) ||
         (declared->target_after && !strncmp(name, "target/", strlen("target/"))))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Rename the field `%s`: the cutting adds fields with such names.", name);
@@ -167,10 +173,12 @@ static headrace_status check_ids(const Fields *fields, const char *name) {
 headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *declared,
                                 int64_t *samples) {
     int64_t cell_bytes = 0, bunch = MAX(1, declared->bunch);
-    hr_set_scalars_aside(fields);
-    for (int i = 0; i < fields->scalar_count; i++) TRY(check_name(fields->scalars[i].given.name, declared));
+    TRY(hr_set_uncut_aside(fields, declared));
+    for (const Field *field = fields->list + fields->count; field < fields->scalars + fields->scalar_count; field++)
+        TRY(check_name(field->given.name, declared));
     for (int i = 0; i < fields->count; i++)
         TRY(check_whole(&fields->list[i], fields->list, declared, &cell_bytes));
+    TRY(hr_check_particles(fields, declared));
     if (hr_is_matched_by_id(declared)) {
         TRY(check_ids(fields, declared->match));
         cell_bytes++; /* for "@matched" */
@@ -235,15 +243,17 @@ static Route plan_in_memory_order(const Field *field, int64_t *copied_strides) {
 
 static int64_t head_bytes(const Fields *fields, const headrace_declaration *declared) {
     int64_t words = 2 * hr_cut_axes(declared);
-    for (int i = 0; i < fields->count; i++) words += 1 + fields->list[i].given.ndim;
+    for (const Field *field = fields->list; field < fields->scalars; field++)
+        words += 1 + (field->role == PARTICLES) + field->given.ndim;
     int64_t bytes = words * 8;
-    for (int i = 0; i < fields->scalar_count; i++) bytes += fields->scalars[i].item_bytes;
+    for (int i = 0; i < fields->scalar_count; i++)
+        bytes += fields->scalars[i].given.ndim ? fields->scalars[i].bytes : fields->scalars[i].item_bytes;
     return round_up(bytes, ALIGNMENT);
 }
 
 int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared) {
     int64_t bytes = head_bytes(fields, declared);
-    for (int i = 0; i < fields->count; i++) bytes += round_up(fields->list[i].bytes, ALIGNMENT);
+    for (const Field *field = fields->list; field < fields->scalars; field++) bytes += round_up(field->bytes, ALIGNMENT);
     return bytes;
 }
 
@@ -255,9 +265,9 @@ static void *write_placing(char *chunk, const Fields *fields, const headrace_dec
 }
 
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
-                     const int64_t *origin, PutEntry *entry, int64_t keep, double stop_at) {
-    const Field *end = fields->list + fields->count;
-    int64_t bytes = hr_whole_bytes(fields, declared);
+                     const int64_t *origin, const uint8_t *classes, PutEntry *entry, int64_t keep, double stop_at) {
+    const Field *end = fields->scalars;
+    int64_t bytes = hr_whole_bytes(fields, declared) + (classes ? round_up(entry->samples, ALIGNMENT) : 0);
     int64_t values_at = head_bytes(fields, declared), at = values_at;
     char *chunk = hr_add_chunk(writer, 0, keep, bytes);
     if (!chunk) {
@@ -266,6 +276,7 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
     }
     int64_t *head = write_placing(chunk, fields, declared, origin);
     for (const Field *field = fields->list; field < end; field++) {
+        if (field->role == PARTICLES) *head++ = field->given.shape[0];
         *head++ = at;
         Route route = plan_in_memory_order(field, head);
         head += field->given.ndim;
@@ -277,9 +288,13 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
         }
         at += round_up(field->bytes, ALIGNMENT);
     }
-    char *to = (char *)head;
-    for (const Field *scalar = fields->scalars; scalar < fields->scalars + fields->scalar_count; scalar++)
-        to = mempcpy(to, scalar->given.data, (size_t)scalar->item_bytes);
+    Copier once = {.to = (char *)head, .stop_at = INFINITY};
+    for (const Field *field = fields->scalars; field < fields->scalars + fields->scalar_count; field++) {
+        const headrace_field *given = &field->given;
+        if (!given->ndim) once.to = mempcpy(once.to, given->data, (size_t)field->item_bytes);
+        else if (field->bytes) hr_copy(&once, given->data, given->shape[0], field->strides[0], &field->row_route);
+    }
+    if (classes) memcpy(chunk + at, classes, (size_t)entry->samples);
     entry->kept = keep;
     return 1;
 }

@@ -4,6 +4,7 @@ Dropping only the tiles at a seam would be a bias in space.
 """
 
 import math
+from collections.abc import Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -16,6 +17,14 @@ from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.joiner import TileJoiner, TilePatch
 from headrace.feeder.loans import Loans
+from headrace.feeder.particles import (
+    BorrowedRows,
+    LocalRows,
+    MeshCutter,
+    ParticleCutter,
+    ParticleSource,
+    no_rows,
+)
 from headrace.feeder.pieces import TilePiece, pieces_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
 
@@ -43,6 +52,8 @@ class PutAssembly:
         self._have: set[tuple[int, Box]] = set()  # with their steps
         self._patches: dict[int, list[TilePatch]] = {step: [] for step in self.steps}
         self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
+        self._particles: list[tuple[int, Box, int, ParticleSource]] = []  # with step, box and species
+        self._particle_bytes = 0  # that it has borrowed, and not yet been charged for
         self._cover = 1.0  # the least of the first step's boxes
         self._missing: dict[int, Indices] = {}  # by step: each tile's cells that no piece has yet
         self._signatures: dict[int, np.ndarray[tuple[int], np.dtype[np.uint64]]] = {}  # likewise
@@ -97,7 +108,11 @@ class PutAssembly:
             self.first.add_target(loan.copy)
             scalars = b"".join(each.tobytes() for each in loan.arrays.scalars)
             patches = [TilePatch(piece, box, loan.copy.recipe, loan.arrays) for piece in pieces]
-            self.add(LentBox(step, box, scalars, loan.cover, []), patches)
+            self.add(
+                LentBox(step, box, scalars, loan.cover, []),
+                patches,
+                [*enumerate(map(LocalRows, loan.arrays.species))],
+            )
 
     def unfinished_rows(self) -> Indices:
         return np.flatnonzero(np.any(list(self._missing.values()), axis=0))
@@ -142,7 +157,31 @@ class PutAssembly:
             patches.append(patch)
         return patches, at
 
-    def add(self, lent: LentBox, patches: list[TilePatch]) -> bool:
+    def unpack_particles(
+        self, lent: LentBox, rows: Indices, payload: Bytes, at: int
+    ) -> tuple[list[tuple[int, ParticleSource]], int]:
+        """Likewise. Each comes with its species."""
+        found: list[tuple[int, ParticleSource]] = []
+        for each in lent.particles:
+            tiles, counts = rows.take(np.frombuffer(each.rows, "<i8")), np.frombuffer(each.counts, "<i8")
+            fields = self.first.recipe.fields_of(each.species)
+            if not fields or len(tiles) != len(counts) or counts.min() < 0 or (np.diff(tiles) <= 0).any():
+                raise ValueError("its particles were not asked for")
+            starts, sent = np.append(0, counts.cumsum()), []
+            for field in fields:
+                sent.append(as_raw(np.ndarray((starts[-1], *field.shape), field.dtype, payload, at)))
+                at, self._particle_bytes = at + sent[-1].nbytes, self._particle_bytes + sent[-1].nbytes
+            found.append((each.species, BorrowedRows(tiles + self.held.priorities.start, starts, sent)))
+        return found, at
+
+    def take_particle_bytes(self) -> int:
+        """That it has borrowed since the last call."""
+        nbytes, self._particle_bytes = self._particle_bytes, 0
+        return nbytes
+
+    def add(
+        self, lent: LentBox, patches: list[TilePatch], particles: Sequence[tuple[int, ParticleSource]] = ()
+    ) -> bool:
         """All of one box's pieces. Returns whether it is new."""
         step, rank = lent.step, lent.box[0]
         if (step, lent.box) in self._have or self.refusal:
@@ -155,6 +194,7 @@ class PutAssembly:
         if step == self.steps[0]:
             self._cover = min(self._cover, lent.cover)
         self._patches[step] += patches
+        self._particles += [(step, lent.box, *each) for each in particles]
         missing, signatures = self._missing[step], self._signatures[step]
         for rows, at, extent, _ in (patch.piece for patch in patches):
             missing[rows] -= math.prod(extent)
@@ -181,9 +221,18 @@ class PutAssembly:
             return
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
         patches, scalars = list(self._patches.values()), [self._scalars[step][0] for step in self.steps]
-        self.held.cut_with(
-            TileJoiner(self.first.recipe, self.held.priorities.start, self.corners, patches, scalars)
-        )
+        recipe = self.first.recipe
+        cutter: MeshCutter = TileJoiner(recipe, self.held.priorities.start, self.corners, patches, scalars)
+        if recipe.particles:
+            sources = {
+                step: [[no_rows(recipe, n)] for n in range(len(recipe.cut.particles))] for step in self.steps
+            }
+            # By origin, so that the order does not depend on which lender answered first.
+            for step, _, species, source in sorted(self._particles, key=lambda each: each[1][1:]):
+                sources[step][species].append(source)
+            cutter = ParticleCutter(recipe, cutter, list(sources.values()))
+        self.held.cut_with(cutter)
 
     def forget_pieces(self) -> None:
         self._patches, self._missing, self._signatures, self._have = {}, {}, {}, set()
+        self._particles = []

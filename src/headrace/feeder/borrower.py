@@ -15,6 +15,7 @@ from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPiec
 from headrace.core.messages.pieces import Box
 from headrace.feeder.assembly import PutAssembly
 from headrace.feeder.joiner import TilePatch
+from headrace.feeder.particles import ParticleSource
 
 BORROWER_LINKS = 16
 MOST_QUEUED = 32  # requests for one lender that answers, before no more puts are begun
@@ -35,6 +36,7 @@ class _LenderCall:
     requests: deque[PieceRequest]  # the first has been sent
     heard_at: float
     patches: list[TilePatch] = field(default_factory=list)  # of a box whose last page has yet to come
+    particles: list[tuple[int, ParticleSource]] = field(default_factory=list)  # likewise, by species
 
 
 class Borrower(Receiver):
@@ -123,10 +125,15 @@ class Borrower(Receiver):
         assembly.refusal = assembly.refusal or message.refusal
         for lent in message.boxes:
             patches, at = assembly.unpack(lent, request.rows, payload, at)
+            particles, at = assembly.unpack_particles(lent, request.rows, payload, at)
             call.patches += patches
+            call.particles += particles
             if lent.is_last:
-                patches, call.patches = call.patches, []
-                if assembly.add(lent, patches):
+                (patches, call.patches), (particles, call.particles) = (
+                    (call.patches, []),
+                    (call.particles, []),
+                )
+                if assembly.add(lent, patches, particles):
                     assembly.heard_at = call.heard_at
 
     def _next_want(self, call: _LenderCall) -> WantPieces | None:
@@ -141,7 +148,7 @@ class Borrower(Receiver):
         return None
 
     def _finish_request(self, call: _LenderCall) -> None:
-        assembly, call.patches = call.requests.popleft().assembly, []
+        assembly, call.patches, call.particles = call.requests.popleft().assembly, [], []
         assembly.asking.discard(call.address)
         if not assembly.asking:
             self._on_news(assembly)

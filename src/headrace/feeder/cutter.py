@@ -6,7 +6,7 @@ Large samples go to slabs.py instead.
 """
 
 import math
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
@@ -15,7 +15,9 @@ from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
 from headrace.core.native.tiles import TileAxis, TileReader
 from headrace.core.samples import Permutation
 from headrace.feeder.matching import NO_ROW, Population
+from headrace.feeder.particles import SpeciesBins
 from headrace.feeder.slabs import Reach, cut_out, interleave
+from headrace.feeder.weights import WeightedOrder
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
@@ -33,6 +35,7 @@ class Arrays:
     def __init__(self, recipe: Recipe, samples: int, data: Bytes) -> None:
         axes = recipe.cut.axes
         count = 2 * axes + sum(1 + axes + len(field.shape) for field in recipe.fields)
+        count += sum(3 + len(field.shape) for field in recipe.particles)
         words = iter(np.frombuffer(data, "<i8", count).tolist())
         self.sizes, self.origin = tuple(islice(words, axes)), tuple(islice(words, axes))
         self.grid: tuple[int, ...]
@@ -58,10 +61,28 @@ class Arrays:
                 self.ids = self.fields[-1][0]
                 if self.ids.nbytes > len(data):  # matching takes memory for each
                     raise ValueError("it claims more ids than it has room for")
+        self.species = _read_species(recipe, self, words, data) if recipe.particles else []
+        self.particle_bytes = sum(field.nbytes for each in self.species for field in each.fields)
         ends = list(accumulate((scalar.item_bytes for scalar in recipe.scalars), initial=8 * count))
         if ends[-1] > len(data):
             raise ValueError("a scalar leaves its chunk")
         self.scalars = [data[start:end] for start, end in pairwise(ends)]
+
+
+def _read_species(recipe: Recipe, box: Arrays, words: Iterator[int], data: Bytes) -> list[SpeciesBins]:
+    cut, rows, species = recipe.cut, {}, []
+    for field in recipe.particles:
+        count, at, *strides = islice(words, 3 + len(field.shape))
+        if min(count, at, *strides) < 0 or count * field.item_bytes > len(data) - at:
+            raise ValueError("its particles leave their chunk")
+        rows[field.name] = np.ndarray((count, *field.shape), field.dtype, data, at, strides)
+    inner = [size - 2 * ghosts for size, ghosts in zip(box.sizes, cut.ghosts, strict=True)]
+    for number, name in enumerate(cut.particles):
+        fields = [as_raw(rows[field.name]) for field in recipe.fields_of(number)]
+        if any(len(field) != len(rows[name]) for field in fields):
+            raise ValueError("a species' fields differ in length")
+        species.append(SpeciesBins(cut, name, rows[name], fields, box.origin, inner))
+    return species
 
 
 class Cutter:
@@ -70,7 +91,7 @@ class Cutter:
     def __init__(
         self,
         cut: Cut,
-        permutation: Permutation,
+        permutation: Permutation | WeightedOrder,
         own: Arrays,
         targets: Sequence[Arrays],
         populations: Sequence[Population],

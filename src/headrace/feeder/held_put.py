@@ -10,11 +10,11 @@ from dataclasses import dataclass
 
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns
-from headrace.core.samples import PutId, Span
+from headrace.core.samples import Permutation, PutId, Span
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
-from headrace.feeder.cutter import Cutter
-from headrace.feeder.joiner import TileJoiner
+from headrace.feeder.particles import MeshCutter, StrayParticle
+from headrace.feeder.weights import WeightedOrder
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader
 
@@ -38,7 +38,7 @@ class HeldChunk:
     stored: ChunkEntry  # as it lies in the ring. `entry` is this run's share of that.
     whole: bool = False  # it has whole arrays, which windows.py frees; `entry.nbytes` is their cut size
     pins: int = 0  # blocks
-    columns: Columns | Cutter | TileJoiner | None = None
+    columns: Columns | MeshCutter | None = None
 
     @property
     def unsent_bytes(self) -> int:
@@ -56,6 +56,11 @@ class OutgoingBlock:
     parts: list[Bytes]
     nbytes: int
     pins: bool = True  # its chunk, from which the link may have yet to read
+    weight: int = 1  # that the simulation gave its samples
+
+    @property
+    def chance(self) -> float:
+        return min(1.0, self.put.chance * min(self.weight, 1 / max(LEAST_CHANCE, self.put.keep_share)))
 
 
 class HeldPut:
@@ -77,7 +82,13 @@ class HeldPut:
         self._event_buffer, self.reader, self.put, self._on_gone = event_buffer, reader, put, on_gone
         self.schema, self.put_at, self._on_read = schema, entry.put_at, on_read
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
-        chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
+        chance = (
+            entry.keep_share if entry.kept == entry.wanted else entry.gate * entry.kept / max(1, put.count)
+        )
+        self.keep_share = entry.keep_share
+        self.order: WeightedOrder | None = (
+            None  # if its samples have weights. `chance` is then that of a weight of 1.
+        )
         self.chance = min(1.0, max(LEAST_CHANCE, chance * entry.odds))
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
@@ -91,7 +102,10 @@ class HeldPut:
         """The unsent ones of a whole put."""
         return range(self._chunks[0].sent, self._chunks[0].entry.hi)
 
-    def cut_with(self, cutter: Cutter | TileJoiner) -> None:
+    def draw(self, seed: int) -> Permutation | WeightedOrder:
+        return self.order or Permutation(seed, self.put)
+
+    def cut_with(self, cutter: MeshCutter) -> None:
         """For a whole put, which has one chunk."""
         self._chunks[0].columns = cutter
 
@@ -119,22 +133,30 @@ class HeldPut:
             except ValueError:
                 self._drop_chunk(Reason.CORRUPT)
                 return None
-        left, first = entry.hi - chunk.sent, chunk.sent - entry.lo
+        weight, stop = self.order.class_at(chunk.sent) if self.order else (1, entry.hi)
+        left, first = min(stop, entry.hi) - chunk.sent, chunk.sent - entry.lo
         blocks = -(-left // samples)
         count = -(-left // blocks)
         if chunk.whole:  # cutting copies, so it should not have to be done twice
             count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
-            if isinstance(chunk.columns, Cutter | TileJoiner):
-                parts = yield from chunk.columns.cut(first, first + count)
-            else:
+            if isinstance(chunk.columns, Columns):
                 parts = chunk.columns.cut(first, first + count)
+            else:
+                try:
+                    parts = yield from chunk.columns.cut(first, first + count)
+                except StrayParticle as stray:
+                    self._event_buffer.note_misfit(
+                        self.put.kind, f"Rank {self.put.rank}, step {self.put.step}: {stray}"
+                    )
+                    self._drop_chunk(Reason.CORRUPT)
+                    return None
             nbytes = sum(map(len, parts))
             if nbytes <= MAX_BLOCK_BYTES or count == 1:
                 break
             count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
         chunk.pins += 1
-        return OutgoingBlock(self, chunk, self._advance(count), parts, nbytes)
+        return OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight)
 
     def drop_unsent(self, reason: Reason) -> None:
         self._cutting = None

@@ -6,16 +6,18 @@ of its few links, and nothing in a ring waits for a borrower that has paused.
 
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from headrace.core.census import unpack_rows
-from headrace.core.columns import Bytes, checksum
+from headrace.core.columns import Bytes, Indices, checksum
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPieces
-from headrace.core.messages.pieces import BoxHistory, LentBox, LentPiece
+from headrace.core.messages.pieces import BoxHistory, LentBox, LentParticles, LentPiece
 from headrace.core.stored.records import Reason
-from headrace.feeder.loans import Loans
+from headrace.feeder.loans import BoxLoan, Loans
+from headrace.feeder.particles import StrayParticle, gathered, rows_in_a_slab
 from headrace.feeder.pieces import PieceReader, pieces_of
 
 LENDER_LINKS = 16
@@ -32,13 +34,24 @@ class _Visit:
 
 
 class BoxLender(Receiver):
-    def __init__(self, loans: Mapping[BoxHistory, Loans], clock: Callable[[], float]) -> None:
-        self._loans, self._clock = loans, clock
+    def __init__(
+        self,
+        loans: Mapping[BoxHistory, Loans],
+        clock: Callable[[], float],
+        tell: Callable[[str, str], None] = lambda *_: None,
+    ) -> None:
+        """`tell` takes a kind, and a sentence for the user."""
+        self._loans, self._clock, self._tell = loans, clock, tell
         self._visits: dict[Link, _Visit] = {}
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, WantPieces):
-            self._visits[link] = _Visit(pages_for(self._loans.get(message.history), message), 0.0)
+            self._visits[link] = _Visit(
+                pages_for(
+                    self._loans.get(message.history), message, partial(self._tell, message.history.kind)
+                ),
+                0.0,
+            )
         visit = self._visits.get(link) if isinstance(message, WantPieces | WantMorePieces) else None
         if visit and (page := next(visit.pages, None)):
             visit.heard_at = self._clock()
@@ -56,7 +69,9 @@ class BoxLender(Receiver):
             self.on_down(link)
 
 
-def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
+def pages_for(
+    loans: Loans | None, want: WantPieces, tell: Callable[[str], None] = lambda _: None
+) -> Iterator[Page]:
     boxes: list[LentBox] = []
     parts: list[Bytes] = []
     corners = unpack_rows(want.corners, loans.cut.axes if loans else 1)
@@ -82,5 +97,46 @@ def pages_for(loans: Loans | None, want: WantPieces) -> Iterator[Page]:
             for cells in PieceReader(recipe, arrays, box, piece).take(corners[piece.rows]):
                 parts.append(cells.reshape(-1).view(np.uint8))
                 work_bytes += cells.nbytes * recipe.cut.coarsen**recipe.cut.axes + PIECE_BYTES
+        for species in range(len(recipe.cut.particles)):
+            try:
+                for found in _particles(loan, species, corners):
+                    if found is None or work_bytes > PAGE_BYTES:
+                        yield LentPieces(checksum(*parts), boxes, False), parts
+                        boxes, parts, work_bytes = [LentBox(step, box, scalars, loan.cover, [])], [], 0
+                    if isinstance(loan.arrays, Reason):
+                        yield LentPieces(checksum(), [], True, loan.arrays), []
+                        return
+                    if found:
+                        boxes[-1].particles.append(found[0])
+                        parts += found[1]
+                        work_bytes += sum(map(len, found[1])) + PIECE_BYTES
+            except StrayParticle as stray:
+                tell(f"Rank {box[0]}, step {step}: {stray}")
+                yield LentPieces(checksum(), [], True, Reason.CORRUPT), []
+                return
         boxes[-1].is_last = True
     yield LentPieces(checksum(*parts), boxes, True), parts
+
+
+def _particles(
+    loan: BoxLoan, species: int, corners: Indices
+) -> Iterator[tuple[LentParticles, list[Bytes]] | None]:
+    """A slab at a time. None says to end the page, since the sort has had its turn."""
+    assert not isinstance(loan.arrays, Reason)
+    bins = loan.arrays.species[species]
+    finding = bins.rows_in(corners)
+    try:
+        while True:
+            next(finding)
+            yield None
+    except StopIteration as stop:
+        counts, rows = stop.value
+    ends = counts.cumsum()
+    for lo in range(0, len(rows), each := rows_in_a_slab(bins.fields)):
+        within = ends.clip(lo, lo + each) - (ends - counts).clip(lo, lo + each)
+        tiles = np.flatnonzero(within)
+        lent = LentParticles(species, tiles.astype("<i8").tobytes(), within[tiles].astype("<i8").tobytes())
+        yield (
+            lent,
+            [gathered(field, rows[lo : lo + each]).reshape(-1).view(np.uint8) for field in bins.fields],
+        )

@@ -240,8 +240,9 @@ class Sender(Receiver):
             1,
             age_s,
             direct,
-            outgoing.put.chance,
+            outgoing.chance,
             sent_at=self._host.now(),
+            weight=outgoing.weight,
         )
         lane.link.send(block, *outgoing.parts)
         outgoing.parts = []  # so the next block is cut into the same memory, which is mapped and in the cache

@@ -6,6 +6,7 @@ the feeder dies, the next one repeats the rows, which is harmless, and carries o
 
 import logging
 import math
+import struct
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -37,9 +38,10 @@ from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
 from headrace.feeder.spanning import Spanning
+from headrace.feeder.weights import PutWeights, WeightedOrder
 from headrace.feeder.windows import WholeCopy, Windows
 from headrace.ring import anchors
-from headrace.ring.claims import own_part, step_of
+from headrace.ring.claims import Chunks, own_part, step_of
 from headrace.ring.declaration import Recipe, canonical_schema, read_recipe
 from headrace.ring.layout import (
     CUT_REASONS,
@@ -356,20 +358,33 @@ class RingSource:
         self._windows.reach(put.incarnation, put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
-        cells = 0  # of its box, if the kind has a domain
+        cells = particle_bytes = 0  # of its box, if the kind has a domain
+        weights = None
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
             event_buffer.note_meaning(kind, recipe.schema)
             if recipe.cut.domain:
-                cells = min(entry.nbytes // recipe.cell_bytes, math.prod(recipe.cut.domain))
+                cells, particle_bytes = self._measure_box(place, entry, recipe)
+                entry = entry._replace(
+                    nbytes=particle_bytes * put.count * math.prod(recipe.cut.tile) // max(1, cells)
+                )
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
+            if recipe.cut.max_weight and chunks and not reader.is_freed(chunks[0][0]):
+                weights = self._read_weights(entry, put, recipe, chunks[0][1])
+                chunks = chunks if weights else []  # and then its samples are corrupt
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
         demand = entry.nbytes
         if recipe and recipe.cut.domain:  # its box's share, whoever has the anchors
             demand = -(-recipe.cut_bytes(recipe.cut.domain_tiles, 0) * cells // math.prod(recipe.cut.domain))
-        self.demand.note(put.incarnation, put.step, entry.put_at, demand, (kind, weight))
+            demand += particle_bytes * (1 + recipe.cut.later_steps)
+        for number, count in enumerate(weights.counts[1:] if weights else (), 1):
+            demand -= (heavy := entry.nbytes * count // put.count)
+            self.demand.note(put.incarnation, put.step, entry.put_at, heavy, (kind, weight * (1 << number)))
+        self.demand.note(put.incarnation, put.step, entry.put_at, max(0, demand), (kind, weight))
         stored = dict(chunks)
         if share is None or share < entry.keep_share:  # another run wanted more
-            entry, chunks = own_part(entry, chunks, share, partial(self._kept_at, put, recipe))
+            entry, chunks = own_part(
+                entry, chunks, share, partial(self._kept_at, put, recipe, entry, chunks, weights)
+            )
         self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
@@ -383,18 +398,65 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, cells, unsent, on_gone)
+            self._take_whole(place, entry, put, recipe, cells, unsent, on_gone, weights)
         elif unsent:
             held = HeldPut(event_buffer, reader, put, canonical_schema(schema), entry, unsent, on_gone)
             self._backlog.add(held)
         else:
             on_gone(True)
 
-    def _kept_at(self, put: PutId, recipe: Recipe | None, share: float) -> int:
+    def _measure_box(self, place: Place, entry: PutEntry, recipe: Recipe) -> tuple[int, int]:
+        """Its cells, and the bytes of its particles. Only its chunk tells them apart."""
+        cut, reader, cells = recipe.cut, self.reader, entry.nbytes // recipe.cell_bytes
+        chunk = reader.chunk(entry.first_chunk, place.serial) if recipe.particles else None
+        if not chunk or chunk.nbytes < 8 * cut.axes or reader.is_freed(entry.first_chunk):
+            return min(cells, math.prod(cut.domain)), 0
+        sizes = struct.unpack_from(f"<{cut.axes}q", reader.data(chunk).data)
+        own = math.prod(max(0, size - 2 * ghosts) for size, ghosts in zip(sizes, cut.ghosts, strict=True))
+        cells = min(cells, own, math.prod(cut.domain))
+        return cells, entry.nbytes - cells * recipe.cell_bytes
+
+    def _read_weights(
+        self, entry: PutEntry, put: PutId, recipe: Recipe, chunk: ChunkEntry
+    ) -> PutWeights | None:
+        """None unless they explain what the rank kept."""
+        try:
+            weights = PutWeights(recipe.cut, put, self.reader.data(chunk))
+        except ValueError:
+            return None
+        is_sound = (
+            entry.keep_share > 0 and self._order(weights, recipe, entry, entry.keep_share).kept == entry.kept
+        )
+        return weights if is_sound else None
+
+    def _order(self, weights: PutWeights, recipe: Recipe, entry: PutEntry, share: float) -> WeightedOrder:
+        return WeightedOrder(
+            self._seed, weights, share, anchors.gate(recipe.cut, share) if recipe.cut.domain else entry.gate
+        )
+
+    def _kept_at(
+        self,
+        put: PutId,
+        recipe: Recipe | None,
+        entry: PutEntry,
+        chunks: Chunks,
+        weights: PutWeights | None,
+        share: float,
+    ) -> int:
+        """For a run that wants less than the rank copied."""
+        if (
+            recipe and recipe.cut.max_weight and chunks and not weights
+        ):  # an earlier feeder has sent all of that
+            sent = [reached for reached, _ in self.reader.claim(chunks[0][0], self._event_buffer.writer)]
+            return entry.wanted if WRITTEN_OFF in sent else max(sent, default=0)
+        if recipe and weights and not recipe.cut.domain:
+            return self._order(weights, recipe, entry, share).kept
         if not (recipe and recipe.cut.domain):
-            return Permutation(self._seed, put).kept(share)
+            return Permutation(self._seed, put).kept(share / entry.gate)
         draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
-        return anchors.wanted_of(recipe.cut, Permutation(self._seed, put), share, draw)
+        return anchors.wanted_of(
+            recipe.cut, Permutation(self._seed, put), share, draw, weights.counts if weights else ()
+        )
 
     def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
@@ -427,6 +489,7 @@ class RingSource:
         cells: int,
         unsent: list[HeldChunk],
         on_gone: Callable[[bool], None],
+        weights: PutWeights | None,
     ) -> None:
         reader = self.reader
         chunk = reader.chunk(entry.first_chunk, place.serial)
@@ -447,6 +510,7 @@ class RingSource:
             held = HeldPut(
                 self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release
             )
+            held.order = self._order(weights, recipe, entry, entry.keep_share) if weights else None
         if recipe.cut.domain and self._spanning:
             self._spanning.add(reader, entry, cells, copy, held)
         elif recipe.cut.domain and held:

@@ -31,7 +31,6 @@ from headrace.core.columns import Indices, checksum
 from headrace.core.host import Host, Receiver
 from headrace.core.messages import FeederAssignment
 from headrace.core.messages.pieces import END, Atlas, Box, BoxHistory, Lending, LendingMark
-from headrace.core.samples import Permutation
 from headrace.core.settings.config import MB, Config
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Phase, Reason
@@ -97,7 +96,7 @@ class Spanning:
         self._lenders: dict[BoxHistory, Lenders] = {}  # as far as the atlas has been looked at
         self._told: set[object] = set()  # what has had its sentence
         self._tick_at = inf
-        self._lender = BoxLender(self._loans, lambda: self._clock_s)
+        self._lender = BoxLender(self._loans, lambda: self._clock_s, event_buffer.note_misfit)
         self._borrower = Borrower(host, lambda: self._clock_s, self._review)
 
     @property
@@ -133,7 +132,7 @@ class Spanning:
         if ring not in loans.holders:
             self.leave(ring, has_finished=True, kind=put.kind)
         box, arrays = _read_box(copy, entry) if cells else (None, Reason.PIECE_DROPPED)
-        nbytes = cells * recipe.cell_bytes if isinstance(arrays, Arrays) else 0
+        nbytes = cells * recipe.cell_bytes + arrays.particle_bytes if isinstance(arrays, Arrays) else 0
         if lent := copy if nbytes else None:
             lent.hold()
         loans.add(ring, BoxLoan(put.step, lent, arrays, nbytes, entry.odds, self._host.now()), box, cells)
@@ -352,7 +351,7 @@ class Spanning:
         numbers = [] if assembly.refusal else anchors.owned(cut, *split(assembly.box), put.step)
         if assembly.refusal or math.prod(map(len, numbers)) != put.count:
             return self._refuse(assembly, Reason.CORRUPT)
-        indices = Permutation(self._config.run.seed, put).indices(priorities.start, priorities.stop)
+        indices = assembly.held.draw(self._config.run.seed).indices(priorities.start, priorities.stop)
         assembly.begin(anchors.corners_of(cut, numbers, indices))
 
     def _ask(self, assembly: PutAssembly) -> None:
@@ -381,7 +380,15 @@ class Spanning:
         return self._lenders[loans.history]
 
     def _review(self, assembly: PutAssembly) -> None:
-        """After an answer."""
+        """After an answer. Only now is it known how many particles the lender had."""
+        if more := 0 if assembly.is_over else assembly.take_particle_bytes():
+            assembly.room_bytes, self._borrowed_bytes = (
+                assembly.room_bytes + more,
+                self._borrowed_bytes + more,
+            )
+            if self._config.simulation.memory_mb and assembly.room_bytes > (room := self.room_bytes()):
+                assembly.sentence = _too_large(assembly.first.put.kind, assembly.room_bytes, room)
+                assembly.refusal = Reason.PIECE_DROPPED
         self._conclude(assembly)
         if self._due:
             self._tick_in(FIRST_PAUSE_S)
@@ -457,7 +464,7 @@ def _digest(recipe: Recipe) -> int:
     """Of all that pieces must agree in. Ghosts and attributes may differ."""
     cut = msgspec.structs.replace(recipe.cut, ghosts=(0,) * recipe.cut.axes, along=())
     orders = [recipe.cut.order(cut.axes + len(field.shape)) for field in recipe.fields]
-    return checksum(repr((cut, orders, recipe.fields, recipe.scalars)).encode())
+    return checksum(repr((cut, orders, recipe.fields, recipe.scalars, recipe.particles)).encode())
 
 
 @lru_cache(maxsize=2)

@@ -17,13 +17,14 @@ from math import inf
 from typing import NamedTuple
 
 from headrace.core.columns import Bytes
-from headrace.core.samples import Holdout, Permutation, PutId
+from headrace.core.samples import Holdout, PutId
 from headrace.core.settings.config import Config
 from headrace.core.stored.records import Reason
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.matching import Population
+from headrace.feeder.particles import LocalRows, MeshCutter, ParticleCutter
 from headrace.ring.declaration import PLACE_BITS, Recipe
 from headrace.ring.layout import TallyEntry, kind_bit
 
@@ -261,7 +262,12 @@ class Windows:
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
         populations = [target.population for target in first.targets if isinstance(target, WholeStep)]
-        held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:], populations))
+        cutter: MeshCutter = Cutter(cut, held.draw(self._seed), states[0], states[1:], populations)
+        if cut.particles:
+            cutter = ParticleCutter(
+                first.recipe, cutter, [[[LocalRows(b)] for b in s.species] for s in states]
+            )
+        held.cut_with(cutter)
         self._backlog.add(held)
 
 

@@ -3,24 +3,36 @@
 import operator
 import struct
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from headrace.core.columns import Ragged, checksum
 from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.samples import MAX_COUNT
+from headrace.producer.answers import Answer
 from headrace.producer.budget import Stopwatch, TimeBudget
 from headrace.producer.draws import Draws, KindDraws
 from headrace.producer.gather import Fields, read_in_time
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
+from headrace.producer.weights import split_weight
 from headrace.producer.whole import Whole, place_box, split_origin, split_part
 from headrace.ring.declaration import PLACE_BITS, Cut
 
 PLAIN = (np.ndarray, np.generic, int, float, complex)
 LEAST_READING_S = 0.02  # however late a put is, so that its tensors are checked
 MOST_INSPECTED = 1 << 16  # values of a list
+
+
+class Extras(NamedTuple):
+    """What decides how much of a put is kept, beside the keep rate."""
+
+    answer: Answer | None = None  # to `wants`
+    weight: Any = None  # as it was given, if its kind has weights
+
+
+NO_EXTRAS = Extras()
 
 
 class Arguments:
@@ -81,14 +93,12 @@ class Arguments:
         is_read = True
         if may_sleep and len(values) > 1:
             read_by = max(self.stop_at, began + LEAST_READING_S)
-            values, is_read = read_in_time(
-                values, cut.id_field if cut else None, lambda: self._now() >= read_by
-            )
+            values, is_read = read_in_time(values, cut, lambda: self._now() >= read_by)
         fields = Whole(cut, origin, values) if cut else Fields(values, self._is_late)
         earlier = None if is_first else self._draws.present.get(kind)
         box, samples = (earlier.puts, earlier.samples) if earlier else (0, 0)
         if isinstance(fields, Whole) and fields.cut.domain:
-            placing = fields.cut, fields.origin, fields.sizes, fields.nbytes
+            placing = fields.cut, fields.origin, fields.sizes, fields.nbytes, fields.particle_bytes
             fields.count, fields.nbytes = place_box(*placing, self.rank, step)
         if fields.count > MAX_COUNT - samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
@@ -111,6 +121,27 @@ class Arguments:
 
     def _is_late(self) -> bool:
         return self._now() >= self.stop_at
+
+    def split_extras(
+        self, step: int, kind: Any, values: Mapping[str, Any]
+    ) -> tuple[Extras, Mapping[str, Any]]:
+        """Raises if `wants` should have been asked. Returns the put's values without `weight`."""
+        kind = DEFAULT_KIND if kind is None else kind
+        if not isinstance(kind, str):
+            return NO_EXTRAS, values
+        answers, cut, weight = (
+            self.kinds.answers.get(kind),
+            self.kinds.declared.get(kind, UNDECLARED).cut,
+            None,
+        )
+        answer = answers.for_put(kind, step) if answers else None
+        if cut and cut.max_weight:
+            weight, values = split_weight(values)
+            if answer and not answer.is_yes:  # it may be as stale as the arrays
+                weight = 1
+            if not _is_plain(weight):
+                self._stopwatch.may_sleep()
+        return Extras(answer, weight), values
 
     def outline(
         self, kind: str, draws: KindDraws, values: Mapping[str, Any], layout: Sequence[int]

@@ -17,6 +17,7 @@ from headrace.core import columns
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, Ragged, as_raw, encode_schema
 from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.samples import MAX_COUNT
+from headrace.ring.declaration import Cut
 
 CHUNK_BYTES = 4 << 20
 LONG_LIST_ROWS = 64  # from here on, a slice for each list beats an index for each row
@@ -307,14 +308,19 @@ def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unre
         return Unread(value)
 
 
-def read_in_time(values: Mapping[str, Any], id_field: str | None, late: Late) -> tuple[dict[str, Any], bool]:
+def read_in_time(values: Mapping[str, Any], cut: Cut | None, late: Late) -> tuple[dict[str, Any], bool]:
     """Reads the arrays that are not NumPy's, which may be slow. Says whether there was time for all.
 
     The rest get stand-ins, with which the put can be counted.
     """
     read, shape, are_all = dict(values), tuple[int, ...](), True
+    id_field, uncut = (cut.id_field, cut.shared) if cut else (None, ())
     for name, value in values.items():
         if name == "origin" or isinstance(value, (Ragged, *SINGLE)) or is_list(value):
+            continue
+        if name in uncut or (
+            cut and cut.particles and (isinstance(value, Mapping) or cut.species_of(name) is not None)
+        ):
             continue
         if shape and not isinstance(value, np.ndarray) and late():
             read[name], are_all = (

@@ -8,9 +8,11 @@ from msgspec import Struct
 
 from headrace.core.columns import Ragged, parse_schema
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, Config
+from headrace.producer.answers import KindAnswers
 from headrace.producer.gather import SEQUENCES
 from headrace.producer.spanning import check_spanning
 from headrace.ring.declaration import Cut, Declaration
+from headrace.ring.weights import WEIGHT
 from headrace.ring.writer import RingWriter
 
 MAX_KINDS = 256  # so that each can have its part of the ring's slots in every step
@@ -33,6 +35,8 @@ class Kinds:
         self.known: dict[str, Known] = {}
         self.declared: dict[str, Declaration] = {}
         self.misdeclared: set[str] = set()  # their arrays were meant to be cut, and must not go in as rows
+        self.answers: dict[str, KindAnswers] = {}  # for those that `wants` has been asked about
+        self.says_more = False  # whether any has answers or weights
         self.has_ids = False  # whether any has rows that are matched by id
 
     def declare(self, kind: str, declaration: Declaration) -> None:
@@ -44,9 +48,16 @@ class Kinds:
             self._check_held_out(declaration.cut)
             if declaration.cut.domain:
                 check_spanning(self._config, self._writer.last_words.start)
+            self.says_more |= declaration.cut.max_weight > 0
             self.has_ids |= declaration.cut.id_field is not None
         self.declared[kind] = declaration
         self.misdeclared.discard(kind)
+
+    def answers_for(self, kind: str, step: int | None) -> KindAnswers:
+        """`step` is the rank's."""
+        self._check_kind(kind)
+        self.says_more = True
+        return self.answers.setdefault(kind, KindAnswers(-(1 << 63) if step is None else step))
 
     def revise(self, kind: str, attributes: bytes) -> None:
         """For a bridge: the kind's later puts have these attributes."""
@@ -117,8 +128,8 @@ class Kinds:
             raise TypeError(f"Give `kind` as a string, not as {type(kind).__name__}.")
         if not 0 < len(kind.encode()) <= MAX_KIND_BYTES:
             raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
-        is_new = kind not in self.known and kind not in self.declared
-        if is_new and len(self.known.keys() | self.declared.keys()) == MAX_KINDS:
+        is_new = kind not in self.known and kind not in self.declared and kind not in self.answers
+        if is_new and len({*self.known, *self.declared, *self.answers}) == MAX_KINDS:
             raise ValueError(f"Use at most {MAX_KINDS} kinds: one kind may be put for any number of boxes.")
 
 
@@ -128,7 +139,14 @@ def _may_be_meant(cut: Cut | None, schema: bytes, values: Mapping[str, Any]) -> 
         return values.keys() <= {"origin", *(field[0] for field in msgspec.json.decode(schema))}
     if cut is None:
         return True
-    arrays = [value for name, value in values.items() if name != "origin"]
+    arrays = [
+        value
+        for name, value in values.items()
+        if name != "origin"
+        and name not in cut.shared
+        and cut.species_of(name) is None
+        and not (cut.max_weight and name == WEIGHT)
+    ]
     if any(isinstance(array, (Ragged, *SEQUENCES)) for array in arrays):
         return False
     return not any(0 < getattr(array, "ndim", 0) < cut.axes for array in arrays)

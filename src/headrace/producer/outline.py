@@ -12,7 +12,7 @@ import numpy as np
 from headrace.core.columns import LENGTH, Ragged
 from headrace.core.extents import aligned
 from headrace.producer.gather import Fields, checked_rows
-from headrace.producer.whole import Whole
+from headrace.producer.whole import Whole, flattened
 from headrace.ring.declaration import Cut
 
 MAX_FORMS = 1024
@@ -26,11 +26,19 @@ class Outline(NamedTuple):
     schema: bytes
     room_bytes: int  # that a copy of all would take
     sizes: tuple[int, ...] = ()  # of whole arrays, along the axes that are cut
+    particle_bytes: int = 0  # of `nbytes`
 
     @staticmethod
     def of(fields: Fields | Whole) -> "Outline":
         if isinstance(fields, Whole):
-            return Outline(fields.count, fields.nbytes, fields.schema, fields.room_bytes, fields.sizes)
+            return Outline(
+                fields.count,
+                fields.nbytes,
+                fields.schema,
+                fields.room_bytes,
+                fields.sizes,
+                fields.particle_bytes,
+            )
         return Outline(fields.count, fields.nbytes, fields.schema, aligned(fields.nbytes))
 
 
@@ -46,6 +54,8 @@ class Outlines:
     def of(self, cut: Cut | None, values: Mapping[str, Any]) -> Outline | None:
         """None unless all are arrays or numbers. Raises TypeError or ValueError if they are wrong."""
         form: list[Hashable] = [cut]
+        if cut and cut.particles:
+            values = flattened(cut, values)
         ragged = []
         for name, value in values.items():
             kind = type(value)

@@ -6,7 +6,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial, wraps
 from random import Random
 from types import TracebackType
@@ -242,6 +242,9 @@ class Producer:
         whole: bool = False,
         domain: Sequence[int] | None = None,
         coarsen: int = 1,
+        shared: str | Sequence[str] = (),
+        max_weight: int | None = None,
+        particles: Mapping[str, str] | None = None,
     ) -> None:
         """Say how a kind's whole arrays are cut into samples.
 
@@ -280,13 +283,20 @@ class Producer:
                 about the domain's edges, and ghosts are never read.
             coarsen: With `domain`, averages cubes of this many cells a side. All other lengths still count
                 the simulation's cells, and this must divide them, and each box's origin and size.
+            shared: The names of small arrays that are not cut, such as a vector of parameters. Each sample
+                gets all of them, and so does its target. Together they may have 64 KiB.
+            max_weight: A power of two, up to 1,024. `put` then takes a `weight`, and a sample that weighs `w`
+                is `w` times as likely to be kept. Alone, it makes each row a sample, with its `position`.
+            particles: With `tile`, the field that has each species' cells, as `{"e": "cell"}`. `put` then
+                takes `e={"cell": cells, "v": v}`, and each sample has `e/v` of the particles in its tile.
         """
         self._stopwatch.start()
         try:
             self._rank.declare(kind, declaration.declare(
                 tile=tile, axes=axes, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
                 edge=edge, target_after=target_after, targets=targets, match=match, attributes=attributes,
-                whole=whole, domain=domain, coarsen=coarsen,
+                whole=whole, domain=domain, coarsen=coarsen, shared=shared, max_weight=max_weight,
+                particles=particles,
             ))  # fmt: skip
         except BaseException:
             self._rank.kinds.note_misdeclared(kind)
@@ -300,6 +310,16 @@ class Producer:
         self._rank.kinds.revise(kind, declared.attributes)
         self._rank.declare(kind, declared)
         self._rank.spend()
+
+    @_alone
+    def wants(self, step: int, kind: str | None = None) -> bool:
+        """Whether that step's puts of the kind may read their arrays. If not, the arrays may be stale.
+
+        Call `put` either way, with arrays of the right shapes, so that the samples are counted. Once a kind
+        has been asked about, ask before each of its steps, and at most 16 steps ahead. It never waits, so
+        ranks may answer differently: make no collective call depend on it.
+        """
+        return self._rank.wants(step, kind)
 
     def put(self, /, step: int, kind: str | None = None, **fields: Any) -> Receipt:
         """Offer one step's arrays for training. They may be changed again as soon as this returns.
@@ -315,7 +335,8 @@ class Producer:
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
                 For a kind with `target_after`, `part` numbers the step's puts from 0, and a part that comes
                 again begins a new incarnation: the step is being done again. Rows that are matched by id need
-                it if a step has several puts.
+                it if a step has several puts. With `max_weight`, `weight` is one number from 1, or an array
+                with one for each sample: with a `domain`, for each tile of the domain.
         """
         return self._put_part(step, kind, fields, ())
 

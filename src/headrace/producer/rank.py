@@ -10,28 +10,35 @@ A put is checked (arguments.py), drawn for (here), given room and copied (room.p
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from random import Random
 from typing import Any
+
+import numpy as np
 
 from headrace.core.extents import aligned
 from headrace.core.host import new_id
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
 from headrace.core.settings.config import MB, Config
 from headrace.core.stored.records import Reason
-from headrace.producer.arguments import PLAIN, Arguments, box_of, checked_step
+from headrace.producer.answers import Answer
+from headrace.producer.arguments import NO_EXTRAS, PLAIN, Arguments, Extras, box_of, checked_step
 from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
 from headrace.producer.chains import Chains
 from headrace.producer.draws import Draws, KindDraws
 from headrace.producer.gather import Fields
-from headrace.producer.kinds import DEFAULT_KIND, Kinds, Known
+from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, has_plain_origin
 from headrace.producer.receipt import RING_FULL, Put, Receipt
 from headrace.producer.room import FIRST_PUTS, RingRoom
 from headrace.producer.share import burst_bytes
+from headrace.producer.weights import classes_of
 from headrace.producer.whole import Whole, place_box, split_origin
 from headrace.ring import layout as ring
+from headrace.ring.anchors import common_draw
 from headrace.ring.declaration import Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
+from headrace.ring.weights import kept_by_class, mean_share
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
 MIN_CAPACITY_BYTES, STEPS_OF_ROOM = ring.LEAST_ROOM_MB * MB, ring.STEPS_OF_ROOM
@@ -72,6 +79,24 @@ class Rank:
     def declare(self, kind: str, declaration: Declaration) -> None:
         self.kinds.declare(kind, declaration)
 
+    def wants(self, step: int, kind: str | None) -> bool:
+        step, kind = checked_step(step), DEFAULT_KIND if kind is None else kind
+        answers, known = self.kinds.answers_for(kind, self.step), self.kinds.known.get(kind)
+        if answer := answers.standing(step, (self.incarnation, self.step)):
+            return answer.is_yes
+        if self.writer.stopped:
+            answer = Answer(False, 0.0, passes=False)
+        elif known:
+            cut, draw = self.kinds.declared.get(kind, UNDECLARED).cut, self._random.random
+            if cut and cut.domain:
+                member = self._config.simulation.member_of(self.rank)
+                draw = partial(common_draw, self._config.run.seed, member, kind, step)
+            answer = answers.decide(step, cut, min(1.0, self.writer.keep_rate * known.weight), draw)
+        else:
+            answer, answers.unasked_at = Answer(True), step
+        answers.remember(step, answer)
+        return answer.is_yes
+
     def put(
         self,
         step: int,
@@ -88,11 +113,18 @@ class Rank:
         is_again, self._arguments.part = False, ""
         if (self.kinds.has_ids or "part" in values) and not layout:
             is_again, values = self._arguments.heed_part(step, kind, values)
+        extras = NO_EXTRAS
+        if self.kinds.says_more:
+            extras, values = self._arguments.split_extras(step, kind, values)
         is_first = is_again or step != self.step
         is_among_many = not is_first and self.budget.puts >= FIRST_PUTS
-        if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began)):
+        if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began, extras)):
             return receipt
         kind, fields, box, is_read = self._arguments.check(step, kind, values, layout, began, is_first)
+        counts: Sequence[int] = ()  # of its samples, by class
+        if extras.weight is not None and isinstance(fields, Whole) and fields.count:
+            fields.weigh(classes := classes_of(fields.cut, extras.weight, fields.origin, fields.sizes, step))
+            counts = np.bincount(classes).tolist()
         known = self.kinds.learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
@@ -100,7 +132,7 @@ class Rank:
         self._stopwatch.may_sleep(False)
         if is_first:
             self._begin_step(step, is_again)
-        put = self._enter(step, kind, known, fields, box, began)
+        put = self._enter(step, kind, known, fields, box, began, extras.answer, counts)
         put.stop_at = min(self._arguments.stop_at, began + is_read * self._spare_s(put.is_target))
         chunks: list[WrittenChunk] = []
         if has_slot := self._room.find_slot(put):
@@ -143,7 +175,15 @@ class Rank:
         self._room.begin_step(step)
 
     def _enter(
-        self, step: int, kind: str, known: Known, fields: Fields | Whole, box: int, began: float
+        self,
+        step: int,
+        kind: str,
+        known: Known,
+        fields: Fields | Whole,
+        box: int,
+        began: float,
+        answer: Answer | None,
+        counts: Sequence[int],
     ) -> Put:
         """Adds a put to its step, and makes its draws: for the keep rate, and then for the kind's share."""
         writer, cut, outline = (
@@ -154,14 +194,21 @@ class Rank:
         self._room.expect(fields.nbytes)
         draws = self._draws.present.get(kind) or self._draws.begin_kind(kind, cut)
         id = PutId(self.rank, self.incarnation, step, kind, fields.count, draws.samples)
-        keep_share = min(1.0, writer.keep_rate * known.weight)
+        put = Put(id, known, draws, outline, box, began, min(1.0, writer.keep_rate * known.weight), id.count)
+        if answer:
+            _keep_to(answer, put)
         if draws.is_common:
             self._arguments.boxes.update((f"{box} {kind}", self._arguments.part))
-            wanted, allowed, cover, rewinds = self._box_copier.decide(id, draws, outline, keep_share)
-            return Put(
-                id, known, draws, outline, rewinds, began, keep_share, wanted, allowed, cover, is_target=True
+            wanted, allowed, put.odds, put.box = self._box_copier.decide(
+                id, draws, outline, put.keep_share, counts
             )
-        put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
+            put.is_target = True
+            if not put.is_stale:
+                put.wanted, put.allowed = wanted, allowed
+            return put
+        if (keep_share := put.keep_share) < 1:
+            self._draw_for_keep_rate(put, counts)
+            keep_share = mean_share(counts, keep_share) if counts else keep_share
         pieces = self._draws.pieces(draws, outline, keep_share)
         put.allowed = put.wanted
         if draws.share < 1:
@@ -174,8 +221,11 @@ class Rank:
             put.chain = self._room.chains.take((kind, box), is_empty=not id.count)
         return put
 
-    def _wanted(self, id: PutId, keep_share: float) -> int:
-        return id.count if keep_share >= 1 else min(id.count, self.draw(id).kept(keep_share))
+    def _draw_for_keep_rate(self, put: Put, counts: Sequence[int]) -> None:
+        if put.wanted and counts:
+            put.wanted = sum(kept_by_class(counts, put.keep_share, put.gate, self.draw(put.id).dither))
+        elif put.wanted:
+            put.wanted = self.draw(put.id).kept(put.keep_share / put.gate)
 
     def _publish(self, put: Put, chunks: Sequence[WrittenChunk]) -> Receipt:
         id, budget = put.id, self.budget
@@ -183,7 +233,7 @@ class Rank:
             id.incarnation, id.step, id.count, put.wanted, put.kept, ring.CUT_REASONS.index(put.reason),
             put.outline.nbytes, put.known.name_at, ring.NO_SLOT, put.keep_share,
             (budget.spent_s + budget.excused_s) * 1e3, put.began, self._stopwatch.waited_s * 1e3, id.first,
-            put.odds if put.kept or put.draws.is_common else 1.0, put.box,
+            put.odds if put.kept or put.draws.is_common else 1.0, put.box, put.gate,
         )  # fmt: skip
         for chunk in chunks:
             self._draws.slots.taken += 1
@@ -208,7 +258,13 @@ class Rank:
             self.writer.grow(burst_bytes(self._config, self.writer.most_bytes))
 
     def _drop_quickly(
-        self, step: int, kind: Any, values: Mapping[str, Any], layout: Sequence[int], began: float
+        self,
+        step: int,
+        kind: Any,
+        values: Mapping[str, Any],
+        layout: Sequence[int],
+        began: float,
+        extras: Extras,
     ) -> Receipt | None:
         """The short way, for a put that loses its draw or is late: it is checked and recorded, no more.
 
@@ -218,7 +274,7 @@ class Rank:
         if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
             return None
         if draws.is_common:
-            return self._count_box(step, kind, draws, values)
+            return self._count_box(step, kind, draws, values, extras)
         writer, budget, known = self.writer, self.budget, self.kinds.known[kind]
         is_drawn = draws.share < 1
         is_excess = not is_drawn and budget.puts > MOST_UNEXPECTED + budget.expected_puts
@@ -229,15 +285,20 @@ class Rank:
             return None
         if (keep_share := writer.keep_rate * known.weight) > 1:
             keep_share = 1.0
+        if extras.answer and extras.answer.keep_share is not None:
+            keep_share = extras.answer.keep_share
         pieces = self._draws.pieces(draws, outline, keep_share)
         is_target = bool(draws.span) and self._room.chains.awaits((kind, box))
         wins = not is_drawn or draws.draw(step, box, budget.puts) < pieces * draws.share
         if (is_target or (wins and is_drawn)) and self._may_copy(is_target):
             return None
+        counts: Sequence[int] = ()
+        if extras.weight is not None and draws.cut and outline.samples:
+            counts = np.bincount(classes_of(draws.cut, extras.weight, (), outline.sizes, step)).tolist()
 
         writer.begin()
         first, samples = draws.samples, outline.samples
-        self._draws.ask(draws, outline, keep_share, pieces)
+        self._draws.ask(draws, outline, mean_share(counts, keep_share) if counts else keep_share, pieces)
         self._draws.was_cut |= wins
         if draws.span:
             self._arguments.boxes.update((f"{box} {kind}", self._arguments.part))
@@ -247,7 +308,11 @@ class Rank:
         is_recorded = not is_counted and writer.slots_for_puts >= 2 + 2 * self._room.chains.due.puts
         if is_recorded and writer.catch_up(self.incarnation):
             id = PutId(self.rank, self.incarnation, step, kind, samples, first)
-            put = Put(id, known, draws, outline, box, began, keep_share, self._wanted(id, keep_share))
+            put = Put(id, known, draws, outline, box, began, keep_share, samples)
+            if extras.answer:
+                _keep_to(extras.answer, put)
+            if keep_share < 1:
+                self._draw_for_keep_rate(put, counts)
             put.reason = Reason.DEADLINE if wins else draws.reason
             if writer.stopped:
                 put.wanted, put.reason = id.count, Reason.RUN_ENDED
@@ -266,7 +331,9 @@ class Rank:
             self._report_time()
         return receipt
 
-    def _count_box(self, step: int, kind: str, draws: KindDraws, values: Mapping[str, Any]) -> Receipt | None:
+    def _count_box(
+        self, step: int, kind: str, draws: KindDraws, values: Mapping[str, Any], extras: Extras
+    ) -> Receipt | None:
         """As `_drop_quickly`, for a kind with a domain. Any put that can have a slot goes the long way."""
         writer, known, (cut, origin, _, _) = self.writer, self.kinds.known[kind], self.kinds.declared[kind]
         if self._room.has_any_slot() or not (cut and has_plain_origin(values)):
@@ -277,10 +344,12 @@ class Rank:
             return None
         first, (samples, nbytes) = (
             draws.samples,
-            place_box(cut, origin, outline.sizes, outline.nbytes, self.rank, step),
+            place_box(cut, origin, outline.sizes, outline.nbytes, outline.particle_bytes, self.rank, step),
         )
         if not nbytes or samples > MAX_COUNT - first:
             return None
+        if extras.weight is not None and samples:
+            classes_of(cut, extras.weight, origin, outline.sizes, step)  # which raises if they are wrong
         writer.begin()
         self._arguments.boxes.update((name, self._arguments.part))
         id, keep_share = (
@@ -328,3 +397,10 @@ class Rank:
             return True
         self._remind()
         return False
+
+
+def _keep_to(answer: Answer, put: Put) -> None:
+    answer.used_in = put.id.incarnation, put.id.step
+    if answer.keep_share is not None:
+        put.keep_share, put.gate, put.is_stale = answer.keep_share, answer.gate, not answer.is_yes
+        put.wanted *= answer.passes

@@ -58,7 +58,10 @@ class Receipt(Struct, gc=False, eq=False):
         return self._owner.is_staged(self._entry)
 
     def indices(self, reason: str | None = None) -> NDArray[np.int64]:
-        """The indices within this put that were kept, or dropped for that reason, in ascending order."""
+        """The indices within this put that were kept, or dropped for that reason, in ascending order.
+
+        With weights, an index only names a sample, and does not say which tile or row it is.
+        """
         dropped = {self._cut: (self.kept, self._wanted), Reason.KEEP_RATE: (self._wanted, self.offered)}
         lo, hi = (0, self.kept) if reason is None else dropped.get(Reason(reason), (0, 0))
         put = PutId(self.rank, self.incarnation, self.step, self.kind, self.offered, self.first)
@@ -86,6 +89,8 @@ class Put(Struct, gc=False):
     odds: float = 1.0  # that its draw left any
     kept: int = 0
     reason: Reason = RING_FULL  # for those that were wanted and not kept
+    gate: float = 1.0  # as in PutEntry
+    is_stale: bool = False  # `wants` said no, so its arrays must not be read
     is_target: bool = False
     chain: Chain | None = None  # that waited for it
     stop_at: float = 0.0  # when its copying must stop

@@ -17,8 +17,8 @@ and there may be none. Each tile of a step thus has one owner.
 **Draw.** With `N` tiles in the domain, and `share = min(1, keep rate * the kind's weight)`:
 
     draw   = (xxh3(member, step, kind's bytes; seed=run.seed) >> 11) / 2**53
-    gate   = min(1, N * share)
-    wanted = Permutation.kept(share / gate) if draw < gate else 0
+    gate   = min(1, N * share * max_weight)                   # which is 1 unless it is declared
+    wanted = Permutation.kept(share / gate) if draw < gate else 0   # or by class: see ring/weights.py
     cover  = min(1, 2 * gate)
     copied = 1 - (1 - cover) ** (1 + K)                       # of the steps, with K targets
     cover  = 1 - (1 - afforded * copied) ** (1 / (1 + K))     # only if afforded < 1
@@ -37,8 +37,9 @@ ring: in bytes, or at two slots a put in three quarters of its slots.
 in another incarnation. No step is awaited after a new incarnation.
 
 **Entry.** One for each put, also with no box. `samples` are those that it owns, `nbytes` the bytes of the
-box's cells *without ghosts* (0 for no box), `keep_share` is `share`, `odds` is `cover`, and `box` the count
-of rewinds. A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
+box's cells *without ghosts* and of its particles (0 for no box), `keep_share` is `share`, `odds` is `cover`,
+and `box` the count of rewinds.
+A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
 a chunk of no priorities with the first `16 * axes` bytes of that, its sizes and origin, if there is room.
 Once the run has stopped nothing is copied, `wanted` is `samples`, and the reason is `run_ended`.
 A put that finds no slot is only counted, as any other. If its box was awaited, the step counts as cut.
@@ -47,6 +48,7 @@ A put that finds no slot is only counted, as any other. If its box was awaited, 
 
 import struct
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from headrace.core.errors import HeadraceError
@@ -77,6 +79,10 @@ class _KindSoFar:
     awaited: set[int] = field(default_factory=set)
 
 
+def as_float32(number: float) -> float:
+    return float(_FLOAT32.unpack(_FLOAT32.pack(number))[0])
+
+
 def check_spanning(config: Config, start: int) -> None:
     """For a declaration with a `domain`."""
     if config.drops.rank_weights:
@@ -97,7 +103,7 @@ class BoxCopier:
         self._kinds: defaultdict[str, _KindSoFar] = defaultdict(_KindSoFar)
 
     def decide(
-        self, put: PutId, draws: KindDraws, outline: Outline, share: float
+        self, put: PutId, draws: KindDraws, outline: Outline, share: float, counts: Sequence[int] = ()
     ) -> tuple[int, int, float, int]:
         """For every put. Returns the priorities that are wanted and allowed, its cover, and its rewinds."""
         kind, cut = self._kinds[put.kind], draws.cut
@@ -116,12 +122,14 @@ class BoxCopier:
         wanted, cover, copied, draw, states = put.count, 1.0, 1.0, 0.0, 1 + cut.later_steps
         if share < 1 or draws.share < 1:  # or else any draw wins
             draw = anchors.common_draw(self._seed, self._member, put.kind, put.step)
-            wanted = anchors.wanted_of(cut, Permutation(self._seed, put), share, draw) if wanted else 0
+            wanted = (
+                anchors.wanted_of(cut, Permutation(self._seed, put), share, draw, counts) if wanted else 0
+            )
             cover = min(1.0, MARGIN * anchors.gate(cut, share))
             copied = 1 - (1 - cover) ** states
             if draws.share < 1:
                 cover = 1 - (1 - draws.share * copied) ** (1 / states)
-            (cover,) = _FLOAT32.unpack(_FLOAT32.pack(cover))
+            cover = as_float32(cover)
         if not kind.fits:  # no share would let it, and it would only take the other kinds' room
             cover, copied, draws.reason = 0.0, 0.0, Reason.RING_FULL
         self._draws.ask(draws, outline, copied, 1)
@@ -144,12 +152,13 @@ class BoxCopier:
         reason: Reason,
         stop_at: float,
         chunks: list[WrittenChunk],
+        is_stale: bool,
     ) -> tuple[int, Reason, float]:
         """`reason` is that of a lost draw. Returns what is kept, why no more is, and the bytes copied."""
         writer, done = self._writer, 0.0
         if not whole.nbytes:
             return 0, reason, 0.0
-        if reason is not Reason.RUN_ENDED and put.step in self._kinds[put.kind].awaited:
+        if reason is not Reason.RUN_ENDED and not is_stale and put.step in self._kinds[put.kind].awaited:
             why = Reason.RING_FULL
             if whole.room_bytes * (1 + whole.cut.later_steps) <= writer.most_bytes:
                 # Boxes that wait for other nodes may take half of the room.

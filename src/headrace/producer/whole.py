@@ -15,9 +15,13 @@ import numpy as np
 
 from headrace.core.columns import Array, Bytes, Ragged, as_raw
 from headrace.core.extents import aligned
+from headrace.core.samples import MAX_COUNT
 from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
 from headrace.ring.anchors import owned
-from headrace.ring.declaration import Cut, checked_origin, checked_part
+from headrace.ring.declaration import MAX_SHARED_BYTES, Cut, checked_origin, checked_part
+
+TOO_MUCH_SHARED = f"Keep the `shared` arrays within {MAX_SHARED_BYTES} bytes: each sample gets a copy."
+_Listed = tuple[str, np.dtype[Any], tuple[int, ...] | None]  # a field, as its schema has it
 
 
 class Whole:
@@ -26,6 +30,11 @@ class Whole:
     def __init__(self, cut: Cut, origin: tuple[int, ...], values: Mapping[str, Any]) -> None:
         self.cut = cut
         self.origin, values = split_origin(cut, origin, values)
+        rows: dict[str, Array] = {}
+        shared: dict[str, Array] = {}
+        if cut.shared or cut.particles:
+            shared, values = _split_shared(cut, values)
+            rows, values = _split_particles(cut, values)
         scalars = scalars_in(values)
         arrays = {
             name: _whole_array(name, values[name], cut) for name in sorted(values) if name not in scalars
@@ -36,18 +45,32 @@ class Whole:
         if any(shape != sizes for shape in shapes.values()):
             raise ValueError(f"Give every field the same size along the axes that are cut, not {shapes}.")
         cells = [(name, array.dtype, array.shape[cut.axes :]) for name, array in arrays.items()]
-        self.schema = _checked_schema(
-            cut, *cells, *[(name, one.dtype, None) for name, one in scalars.items()]
-        )
+        once: list[_Listed] = [(name, one.dtype, None) for name, one in scalars.items()]
+        if shared:
+            once = sorted(once + [(name, one.dtype, one.shape) for name, one in shared.items()])
+            scalars = dict(sorted((scalars | shared).items()))
+        if rows:
+            cells += [(name, array.dtype, array.shape[1:]) for name, array in rows.items()]
+        self.schema = _checked_schema(cut, *cells, *once)
         self.count = 0 if cut.domain else _count_samples(cut, sizes)  # see `place_box`
         self.nbytes = sum(array.nbytes for array in arrays.values())
+        self.particle_bytes = sum(array.nbytes for array in rows.values()) if rows else 0
+        self.classes: Bytes | None = None  # see `weigh`
 
         self._head = [*sizes, *self.origin]
         self._scalars = b"".join(scalar.tobytes() for scalar in scalars.values())
         words = len(self._head) + sum(1 + array.ndim for array in arrays.values())
+        if rows:
+            if self.particle_bytes and not all(n > 2 * g for n, g in zip(sizes, cut.ghosts, strict=True)):
+                raise ValueError("Put particles only with a box that has cells: this one is empty.")
+            self.nbytes += self.particle_bytes
+            words += sum(2 + array.ndim for array in rows.values())
+            arrays |= rows
         self.room_bytes = aligned(8 * words + len(self._scalars))
         self._sources: list[tuple[int, Array]] = []
-        for array in arrays.values():
+        for name, array in arrays.items():
+            if name in rows:
+                self._head.append(len(array))
             slowest_first = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
             strides, stride = [0] * array.ndim, array.itemsize
             for axis in reversed(slowest_first):
@@ -56,6 +79,12 @@ class Whole:
             if array.nbytes:
                 self._sources.append((self.room_bytes, as_raw(array).transpose(slowest_first)))
             self.room_bytes += aligned(array.nbytes)
+
+    def weigh(self, classes: Bytes) -> None:
+        """Once its samples are counted. Their classes end its chunk."""
+        self.classes = classes
+        self._sources.append((self.room_bytes, as_raw(classes)))
+        self.room_bytes += aligned(len(classes))
 
     @property
     def placing(self) -> bytes:
@@ -88,18 +117,23 @@ class Whole:
         for at, array in self._sources:
             for source, target in pieces(array, np.ndarray(array.shape, array.dtype, out, at)):
                 if late():
-                    return copied / self.nbytes
+                    return copied / sum(array.nbytes for _, array in self._sources)
                 plain_copy(source, target)
                 copied += source.nbytes
         return 1.0
 
 
 @lru_cache(maxsize=256)
-def _checked_schema(cut: Cut, *fields: tuple[str, np.dtype[Any], tuple[int, ...] | None]) -> bytes:
+def _checked_schema(cut: Cut, *fields: _Listed) -> bytes:
     """Each field has the shape of one cell, or None if it is a scalar."""
     cells = {name: (dtype, shape) for name, dtype, shape in fields if shape is not None}
-    cut.check(cells, [name for name, _, shape in fields if shape is None])
-    return schema_of(*[(*field, False) for field in fields])
+    once = [name for name, _, shape in fields if shape is None or name in cut.shared]
+    rows = {
+        name: cell for name, cell in cells.items() if name not in once and cut.species_of(name) is not None
+    }
+    cut.check({name: cell for name, cell in cells.items() if name not in once and name not in rows}, once)
+    cut.check_particles(rows)
+    return schema_of(*[(*field, field[0] in rows) for field in fields])
 
 
 @lru_cache(maxsize=256)
@@ -108,7 +142,13 @@ def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
 
 
 def place_box(
-    cut: Cut, origin: tuple[int, ...], sizes: tuple[int, ...], nbytes: int, rank: int, step: int
+    cut: Cut,
+    origin: tuple[int, ...],
+    sizes: tuple[int, ...],
+    nbytes: int,
+    particle_bytes: int,
+    rank: int,
+    step: int,
 ) -> tuple[int, int]:
     """For a kind with a domain: the samples that these arrays own, and their bytes without ghosts."""
     try:
@@ -116,7 +156,10 @@ def place_box(
     except ValueError as error:
         raise ValueError(f"Rank {rank}, step {step}: {error}") from None
     return (
-        (math.prod(map(len, owned(cut, origin, inner, step))), nbytes * cells // with_ghosts)
+        (
+            math.prod(map(len, owned(cut, origin, inner, step))),
+            (nbytes - particle_bytes) * cells // with_ghosts + particle_bytes,
+        )
         if cells
         else (0, 0)
     )
@@ -147,6 +190,46 @@ def split_part(values: Mapping[str, Any]) -> tuple[int | None, Mapping[str, Any]
     fields = dict(values)
     given = fields.pop("part")
     return None if given is None else checked_part(given), fields
+
+
+def _split_shared(cut: Cut, values: Mapping[str, Any]) -> tuple[dict[str, Array], Mapping[str, Any]]:
+    fields, shared = dict(values), {}
+    for name in cut.shared:
+        if name not in fields:
+            raise ValueError(f"Put `{name}` too, since `shared` names it.")
+        if is_list(value := fields.pop(name)) and len(value) > MAX_SHARED_BYTES:
+            raise ValueError(TOO_MUCH_SHARED)
+        shared[name] = as_array(name, value, least_axes=0)
+    if sum(array.nbytes for array in shared.values()) > MAX_SHARED_BYTES:
+        raise ValueError(TOO_MUCH_SHARED)
+    return shared, fields
+
+
+def _split_particles(cut: Cut, values: Mapping[str, Any]) -> tuple[dict[str, Array], Mapping[str, Any]]:
+    """The species' fields, by name, and the others."""
+    fields, rows = flattened(cut, values), {}
+    counts: dict[int, int] = {}
+    for name in sorted(fields):
+        if (species := cut.species_of(name)) is None:
+            continue
+        if isinstance(fields[name], Ragged) or is_list(fields[name]):
+            raise TypeError(f"Give `{name}` as one array, with a row for each particle.")
+        rows[name] = as_array(name, fields.pop(name))
+        if counts.setdefault(species, len(rows[name])) != len(rows[name]) or len(rows[name]) > MAX_COUNT:
+            raise ValueError(
+                f"Give `{name}` a row for each particle, as its species' other fields have, and under 2**31."
+            )
+    return rows, fields
+
+
+def flattened(cut: Cut, values: Mapping[str, Any]) -> dict[str, Any]:
+    """With `e={"v": v}` as `e/v`."""
+    fields = dict(values)
+    for species in (cells.partition("/")[0] for cells in cut.particles):
+        if not isinstance(given := fields.pop(species, {}), Mapping):
+            raise TypeError(f"Give `{species}` as a dictionary of arrays, since `particles` names it.")
+        fields |= {f"{species}/{name}": value for name, value in given.items()}
+    return fields
 
 
 def _whole_array(name: str, value: Any, cut: Cut) -> Array:

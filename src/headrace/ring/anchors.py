@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 from headrace.core.columns import Indices
 from headrace.core.samples import Permutation
 from headrace.ring.declaration import Cut
+from headrace.ring.weights import kept_by_class
 
 
 def owned(cut: Cut, origin: Sequence[int], sizes: Sequence[int], step: int) -> list[range]:
@@ -39,9 +40,17 @@ def common_draw(seed: int, member: int, kind: str, step: int) -> float:
 
 def gate(cut: Cut, share: float) -> float:
     """The share of steps that give any samples."""
-    return min(1.0, cut.domain_tiles * share)
+    return min(1.0, cut.domain_tiles * share * (cut.max_weight or 1))
 
 
-def wanted_of(cut: Cut, permutation: Permutation, share: float, draw: float) -> int:
-    """How many of a put's tiles are kept when each one's chance is `share`."""
-    return permutation.kept(share / passing) if draw < (passing := gate(cut, share)) else 0
+def wanted_of(
+    cut: Cut, permutation: Permutation, share: float, draw: float, counts: Sequence[int] = ()
+) -> int:
+    """How many of a put's tiles are kept when each one's chance is `share`. `counts` are by class."""
+    if draw >= (passing := gate(cut, share)):
+        return 0
+    return (
+        sum(kept_by_class(counts, share, passing, permutation.dither))
+        if counts
+        else permutation.kept(share / passing)
+    )

@@ -9,6 +9,7 @@ import math
 import operator
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
+from itertools import product
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -25,6 +26,7 @@ from headrace.core.columns import (
     with_meaning,
 )
 from headrace.core.handlers import raise_if_a_handlers
+from headrace.ring.weights import MAX_WEIGHT
 
 MAX_AXES = 8
 MAX_TARGETS = 256
@@ -33,12 +35,14 @@ MAX_SAMPLE_BYTES = 1 << 30
 MAX_DOMAIN_CELLS = 1 << 56
 MAX_CUT_BYTES = 1 << 51  # of a put, as it is counted: a whole ring of them must add up within 64 bits
 MAX_ATTRIBUTES_BYTES = 64 << 10
+MAX_SHARED_BYTES = 64 << 10  # of a put's shared arrays together
 # With ids, so many low bits of a put's box are its place in the step. It shares the rest with its targets.
 PLACE_BITS = 32
 MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
 TARGET = "target/"
 BY_ROW = "@row"  # as `match`: the user's word that a row is the same particle in every step
 MATCHED = "@matched"  # the field that says which particles were found again by their ids
+COUNTS = "/@counts"  # after a species, in a window: how many of its particles each target has
 
 _Each = TypeVar("_Each")
 
@@ -57,6 +61,10 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     along: tuple[int, ...] = ()  # which of an array's axes the tile's are, if the user said so
     domain: tuple[int, ...] = ()  # its cells along each axis, if tiles lie on it and may span ranks
     coarsen: int = 1
+    shared: tuple[str, ...] = ()  # the fields that are not cut: each sample gets all of them
+    max_weight: int = 0  # unless 0, its samples have weights: see weights.py
+    particles: tuple[str, ...] = ()  # for each species, the field of its cells, as "e/cell"
+    cells_reversed: bool = False  # those list the last axis first, as Fortran's do
 
     def __post_init__(self) -> None:
         if self.tile and self.bunch:
@@ -80,6 +88,40 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             )
         if self.domain or self.coarsen != 1:
             self._check_domain()
+        if not 0 <= self.max_weight <= MAX_WEIGHT or self.max_weight.bit_count() > 1:
+            raise ValueError(f"Give `max_weight` as a power of two, from 1 to {MAX_WEIGHT}.")
+        if self.particles:
+            self._check_species()
+
+    def _check_species(self) -> None:
+        if not self.tile:
+            raise ValueError("Give `particles` only with a `tile`, for them to lie in.")
+        species = [name.partition("/")[0] for name in self.particles]
+        if len(set(species)) < len(species) or not all(all(name.partition("/")) for name in self.particles):
+            raise ValueError(
+                'Name each species once in `particles`, with the field of its cells, as "e/cell".'
+            )
+
+    def species_of(self, field: str) -> int | None:
+        """Its place in `particles`, if the field is a species'."""
+        for number, cells in enumerate(self.particles):
+            if field.startswith(cells[: cells.index("/") + 1]):
+                return number
+        return None
+
+    def check_particles(self, rows: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]]) -> None:
+        """Raises ValueError if the species' fields will not do. Each has the dtype and shape of one row."""
+        for name in self.particles:
+            if name not in rows or rows[name][0].kind not in "iu" or rows[name][1] != (self.axes,):
+                raise ValueError(
+                    f"Put `{name}` with {self.axes} integers for each particle: "
+                    "its cell along each axis of the tile."
+                )
+        for name, (dtype, shape) in rows.items():
+            if self.species_of(name) is None or not dtype.itemsize * math.prod(shape):
+                raise ValueError(f"Give `{name}` some bytes for each particle.")
+            if name.endswith(COUNTS) or (self.target_after and name.startswith(TARGET)):
+                raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
 
     def _check_domain(self) -> None:
         if not self.domain or len(self.domain) != len(self.tile):
@@ -275,6 +317,9 @@ def declare(
     whole: Any = False,
     domain: Any = None,
     coarsen: Any = 1,
+    shared: Any = (),
+    max_weight: Any = None,
+    particles: Any = None,
 ) -> Declaration:
     """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
     if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic) or axes is not None or edge):
@@ -285,7 +330,21 @@ def declare(
         raise TypeError("Give `domain` a size for each of the mesh's axes, as in `domain=(512, 512)`.")
     if match is not None and not isinstance(match, str):
         raise TypeError(f"Give `match` as the name of a field of ids, or as {BY_ROW!r}.")
-    if tile is None and bunch is None and target_after is None and targets is None and not match:
+    shared = (shared,) if isinstance(shared, str) else shared
+    if not isinstance(shared, Sequence) or not all(isinstance(name, str) for name in shared):
+        raise TypeError('Give `shared` as the names of fields, as in `shared=("parameters",)`.')
+    particles = {} if particles is None else particles
+    if not isinstance(particles, Mapping) or not all(
+        isinstance(name, str) and "/" not in name for name in (*particles, *particles.values())
+    ):
+        raise TypeError(
+            'Give `particles` the field of each species\' cells, as in `particles={"e": "cell"}`.'
+        )
+    if all(rule is None for rule in (tile, bunch, target_after, targets, max_weight)) and not (
+        match or particles
+    ):
+        if shared:
+            raise ValueError("Give `shared` only with `tile`, `bunch`, `target_after` or `max_weight`.")
         if origin is not None:
             raise ValueError("Give `origin` only with `tile`, `bunch` or `target_after`.")
         return Declaration(attributes=_as_json(attributes))
@@ -309,6 +368,9 @@ def declare(
         along,
         () if domain is None else tuple(_integer("domain", size, 1) for size in domain),
         _integer("coarsen", coarsen, 1),
+        tuple(sorted(set(shared))),
+        0 if max_weight is None else _integer("max_weight", max_weight, 1),
+        tuple(sorted(f"{species}/{cells}" for species, cells in particles.items())),
     )
     cut.check_edge(edge)
     placed = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
@@ -383,18 +445,25 @@ class Recipe(NamedTuple):
     cut: Cut
     fields: tuple[Field, ...]  # as put: `shape` is that of one cell or particle
     schema: bytes  # as cut: those fields, the same for targets, any MATCHED, the scalars, and the position
-    scalars: tuple[Field, ...] = ()  # one value for the whole put, of which each sample gets a copy
+    scalars: tuple[Field, ...] = ()  # one value or shared array for the put, of which each sample gets a copy
+    particles: tuple[Field, ...] = ()  # the fields of all species
+
+    def fields_of(self, species: int) -> list[Field]:
+        return [field for field in self.particles if self.cut.species_of(field.name) == species]
 
     def is_like(self, other: "Recipe") -> bool:
         """In all but its attributes. A pair has those of its first step."""
-        return (self.cut, self.fields, self.scalars) == (other.cut, other.fields, other.scalars)
+        return self._replace(schema=other.schema) == other
 
     @property
     def cell_bytes(self) -> int:
         return sum(field.item_bytes for field in self.fields)
 
     def cut_bytes(self, samples: int, array_bytes: int) -> int:
-        """The size of a put once it is cut, which is what training's intake must be compared with."""
+        """The size of a put once it is cut, which is what training's intake must be compared with.
+
+        With a domain, `array_bytes` are those of the samples' particles alone.
+        """
         cut, later, added = self.cut, self.cut.later_steps, 8 * self.cut.axes * samples
         cell_bytes = self.cell_bytes
         if cut.bunch:  # blocks are sized by this, so the rank is believed only about the last bunch
@@ -404,6 +473,9 @@ class Recipe(NamedTuple):
         else:
             added += later * samples if cut.id_field else 0
             values = samples * cut.sample_cells * cell_bytes
+        if self.particles:  # they have what the mesh leaves, more or less
+            mesh_bytes = 0 if cut.domain else samples * math.prod(cut.tile) * cell_bytes
+            values += max(0, array_bytes - mesh_bytes) + LENGTH.itemsize * len(self.particles) * samples
         values += samples * sum(scalar.item_bytes for scalar in self.scalars)
         return min(MAX_CUT_BYTES, added + values * (1 + later))
 
@@ -420,8 +492,14 @@ def read_recipe(schema: bytes) -> Recipe | None:
     try:
         declared = msgspec.json.decode(schema, type=_Declared)
         cut, listed, encode = declared.cut, declared.fields, msgspec.json.encode
-        fields = parse_schema(encode([field for field in listed if field[2] is not None]))
-        scalars = parse_schema(encode([(*field[:2], (), False) for field in listed if field[2] is None]))
+        cut = msgspec.structs.replace(
+            cut, shared=tuple(sorted({*cut.shared})), particles=tuple(sorted(cut.particles))
+        )
+        once = [field for field in listed if field[2] is None or field[0] in cut.shared]
+        scalars = parse_schema(encode([(*field[:2], field[2] or (), False) for field in once]))
+        arrays = parse_schema(encode([field for field in listed if field not in once]))
+        fields, rows = (tuple(each for each in arrays if each.ragged == is_so) for is_so in (False, True))
+        cut.check_particles({field.name: (field.dtype, field.shape) for field in rows})
         cut.check({field.name: (field.dtype, field.shape) for field in fields}, [s.name for s in scalars])
         sample = [size // cut.coarsen for size in cut.padded_tile]
         shapes = [cut.as_put((*sample, *field.shape)) for field in fields]
@@ -429,7 +507,7 @@ def read_recipe(schema: bytes) -> Recipe | None:
     except (ValueError, TypeError, RecursionError):
         return None
     scalar_bytes = sum(scalar.item_bytes for scalar in scalars) * (cut.targets or 1)
-    if any(field.ragged for field in fields) or scalar_bytes > MAX_SAMPLE_BYTES:
+    if (rows and not fields) or scalar_bytes > MAX_SAMPLE_BYTES:
         return None
     by_target = (cut.targets,) if cut.targets else ()
     leading = {"": (), TARGET: by_target} if cut.target_after else {"": ()}  # a field's new axes, by prefix
@@ -440,8 +518,19 @@ def read_recipe(schema: bytes) -> Recipe | None:
     ]
     if cut.id_field:
         columns.append((MATCHED, np.dtype(bool), by_target, cut.bunch > 0))
-    columns += [(prefix + s.name, s.dtype, axes, False) for prefix, axes in leading.items() for s in scalars]
-    plain = encode_schema([*columns, (POSITION, np.dtype("<i8"), (cut.axes,), False)])
+    columns += [
+        (prefix + s.name, s.dtype, (*axes, *s.shape), False)
+        for prefix, axes in leading.items()
+        for s in scalars
+    ]
+    columns.append((POSITION, np.dtype("<i8"), (cut.axes,), False))
+    for (prefix, axes), (number, cells) in product(leading.items(), enumerate(cut.particles)):
+        columns += [
+            (prefix + f.name, f.dtype, f.shape, True) for f in rows if cut.species_of(f.name) == number
+        ]
+        if axes:
+            columns.append((prefix + cells.partition("/")[0] + COUNTS, np.dtype("<i8"), axes, False))
+    plain = encode_schema(columns)
     schema = Declaration(attributes=attributes).schema(plain)
     halo = any(cut.halo) and tuple(size // cut.coarsen for size in cut.halo)
-    return Recipe(cut, fields, with_meaning(schema, target_after=cut.target_after, halo=halo), scalars)
+    return Recipe(cut, fields, with_meaning(schema, target_after=cut.target_after, halo=halo), scalars, rows)

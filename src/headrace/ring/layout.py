@@ -89,6 +89,7 @@ class PutEntry(NamedTuple):
     first: int = 0  # as in PutId
     odds: float = 1.0  # that it had in the rank's draws among the step's puts
     box: int = 0  # a later put is this one's target only if it has the same kind and box
+    gate: float = 1.0  # the odds that its step passed, if `wants` was asked. They are in `keep_share` too.
 
 
 class ChunkEntry(NamedTuple):
@@ -117,7 +118,7 @@ class RelayedEntry(NamedTuple):
 Entry = OpenEntry | PutEntry | ChunkEntry | TallyEntry | RelayedEntry
 _FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
     OpenEntry: (1, struct.Struct("<2q")),
-    PutEntry: (2, struct.Struct("<9q4difq")),
+    PutEntry: (2, struct.Struct("<7q2i4difqd")),
     ChunkEntry: (3, struct.Struct("<5q")),
     TallyEntry: (4, struct.Struct("<5q")),
     RelayedEntry: (5, struct.Struct("<4q")),

@@ -491,6 +491,7 @@ def _sensible(entry: Entry) -> bool:
                 and 0 <= entry.nbytes < 1 << 56
                 and 0 <= entry.keep_share <= 1
                 and 0 <= entry.odds <= 1
+                and 0 < entry.gate <= 1
                 and math.isfinite(entry.blocked_ms + entry.put_at)
                 and math.isfinite(entry.excused_ms)
             )

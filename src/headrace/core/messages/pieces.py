@@ -87,6 +87,14 @@ class LentPiece(Struct, array_like=True):
     extent: tuple[Natural, ...]
 
 
+class LentParticles(Struct, array_like=True):
+    """Some of one species' particles in a box. In the payload, after the pieces, each field has an array."""
+
+    species: Natural
+    rows: bytes  # which of the corners they lie at, as in LentPiece
+    counts: bytes  # how many at each, likewise
+
+
 class LentBox(Struct, array_like=True):
     step: int
     box: Box
@@ -94,6 +102,7 @@ class LentBox(Struct, array_like=True):
     cover: float  # see producer/spanning.py
     pieces: list[LentPiece]
     is_last: bool = False  # or else the next page has more of its pieces
+    particles: list[LentParticles] = []
 
 
 class LentPieces(Cargo):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Amount, Chance, Int31, Natural
+from headrace.core.bounds import Amount, Chance, Int31, Natural, Weight
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
 
@@ -69,6 +69,7 @@ class Block(Cargo):
     sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
     # In a handover, if its put is a suspect: the samples whose trials it has failed, by their priorities.
     failed: Annotated[tuple[Natural, ...], Meta(max_length=FATAL_TRIALS)] | None = None
+    weight: Weight = 1  # that the simulation gave its samples
 
 
 class Taken(Message):

@@ -8,6 +8,7 @@ from collections import Counter, deque
 
 from msgspec import msgpack
 
+from headrace.core.census import LONGEST_SENTENCE
 from headrace.core.columns import without_meaning
 from headrace.core.samples import Span
 from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, gathered, portion_of
@@ -54,6 +55,7 @@ class EventBuffer:
         self.recollection: Recollection | None = None  # these three are for the open event batch too
         self.troubles: list[str] = []
         self.misfits: list[str] = []  # likewise
+        self._misfit_kinds: set[str] = set()
         self._kept: dict[int, Kept] = {}
         self._meant: set[Shape] = set()
         self._rows: list[Row] = []
@@ -126,6 +128,12 @@ class EventBuffer:
         kept = self._kept[era]
         kept.held_out += len(span)
         kept.portions = gathered((*kept.portions, portion_of(span.put.kind, member, (step, step))), 1)
+
+    def note_misfit(self, kind: str, sentence: str) -> None:
+        """Only a kind's first is passed on."""
+        if kind not in self._misfit_kinds:
+            self._misfit_kinds.add(kind)
+            self.misfits.append(sentence[:LONGEST_SENTENCE])
 
     def note_meaning(self, kind: str, schema: bytes) -> None:
         """Call it for a put that is to be cut, with the schema that its samples will have."""

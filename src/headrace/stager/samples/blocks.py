@@ -35,6 +35,7 @@ class StoredBlock:
     era: int = 0  # in which its `seen` samples were used or held out
     chance: float = 1.0  # that each of its samples had of getting here
     weight: float = 1.0  # in the drop policy
+    put_weight: int = 1  # the factor of that which the simulation gave its samples
     thinnings: int = 0  # how many the buffer had had when it came
     is_sifted: bool = False  # it stands for a backlog that was thinned, so only lack of memory thins it again
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.

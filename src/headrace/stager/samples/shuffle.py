@@ -521,7 +521,9 @@ class Shuffler:
         elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
             if block.failed is not None:
                 self.buffer.note_suspect(block.span.put, block.failed)
-            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
+            self.buffer.add(
+                block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths, block.weight
+            )
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
         self._on_samples()
@@ -580,7 +582,9 @@ class Shuffler:
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
                 block.failed = self.buffer.fatal_puts.failed(stored.span.put)
-                outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
+                outlet.send(
+                    replace(block, chance=max(LEAST_CHANCE, draw.chance), weight=stored.put_weight), *parts
+                )
 
     def _drop(self, draw: Draw, reason: Reason) -> None:
         self._view.event_buffer.drop(draw.span, draw.nbytes, reason)

@@ -39,14 +39,16 @@ class BacklogSieves:
         self._sievings += stagers > 1  # only those that all make
         left = share * sum(block.waiting for block in blocks)
         stretches = self._stretches(blocks, len(blocks))
-        is_spread = len(blocks) >= SPREAD_BLOCKS * len(stretches) and min(map(self._chance, blocks)) == 1
+        is_spread = len(blocks) >= SPREAD_BLOCKS * len(stretches) and all(
+            self._chance(block) == block.put_weight == 1 for block in blocks
+        )
         if not is_spread or len(stretches) > stagers * left:
             stretches, stagers = self._stretches(blocks, left), 1
         for number, stretch in stretches.items():
             if not (own := [block for block in stretch if block.waiting]):  # evicted since the chore began
                 continue
             samples = np.array([block.waiting for block in own], np.float64)
-            chances = np.array([self._chance(block) for block in own])
+            chances = np.array([self._chance(block) / block.put_weight for block in own])
             left_by_all = 1 << int(log2(max(1.0, stagers * share * samples.sum())))
             left_chance = threshold_for(left_by_all / stagers, samples, chances)
             draw = Random(f"{self._seed} {self._sievings} {number}").random()

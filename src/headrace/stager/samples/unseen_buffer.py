@@ -105,14 +105,15 @@ class UnseenBuffer:
         born: float,
         chance: float = 1.0,
         died: tuple[Death, ...] = (),
+        put_weight: int = 1,
     ) -> None:
         put, random = span.put, self._random.random
-        weight = self._config.drops.weight(put.rank, put.kind)
+        weight = self._config.drops.weight(put.rank, put.kind) * put_weight
         block = StoredBlock(
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
-        block.deaths = died
+        block.deaths, block.put_weight = died, put_weight
         if died:
             self.fatal_puts.note_earlier_deaths(block)
         self.schemas[put.kind] = columns.schema
@@ -255,7 +256,7 @@ class UnseenBuffer:
         block = self._random.choice(self._unseen.blocks)
         if self.queue and not with_arrears and block.born <= self._stalled_until:
             block = self.queue.pick()
-        weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind)
+        weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind) * block.put_weight
         self._weights.note_held(block.born, -block.waiting, self._chance(block), weight)
         return self._empty(block)
 

@@ -1,0 +1,256 @@
+"""The particles inside a tile: sorts a box's by tile, once, and adds them to the columns of a block.
+
+Along each axis the tiles' edges divide the box into *bins*. A tile is one bin along each axis, or two where
+the last tile was moved back over its neighbour. The sort counts, so it can go a slab at a time: these are
+generators, as those in slabs.py are. journal/particles-in-tiles.md has the measurements.
+"""
+
+import math
+from collections.abc import Generator, Iterator, Sequence
+from itertools import product
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
+from headrace.feeder.slabs import CACHE_LINE_BYTES, SLAB_BYTES
+from headrace.ring.declaration import Cut, Recipe
+
+ROW_BITS = 17
+ROWS_AT_ONCE = 1 << ROW_BITS
+
+
+class StrayParticle(Exception):
+    """A particle's cell is not in its box. The message is for the user."""
+
+
+class TileRows(NamedTuple):
+    """One species' particles in some of a block's tiles, tile after tile."""
+
+    counts: Indices  # for each of the block's tiles
+    fields: list[Array]
+
+
+class SpeciesBins:
+    """One species of one box. Every sample and window that needs the box shares it."""
+
+    def __init__(
+        self,
+        cut: Cut,
+        name: str,
+        cells: Array,
+        fields: list[Array],
+        origin: Sequence[int],
+        sizes: Sequence[int],
+    ) -> None:
+        """`name` is that of `cells`. The box's `sizes` leave its ghosts out."""
+        self._cut, self._name, self.fields = cut, name, fields
+        self._cells = cells[:, ::-1] if cut.cells_reversed else cells
+        self._origin, self._sizes = origin, sizes
+        self._edges: list[Indices] = []  # of the bins, by axis. They count from the box's origin.
+        self._stray = ""
+        self._sorting = self._sort()
+
+    def rows_in(self, corners: Indices) -> Generator[None, None, tuple[Indices, Array]]:
+        """How many particles each tile has in this box, and their rows. Raises StrayParticle."""
+        for _ in self._sorting:  # `yield from` would close it for all, if this block is dropped
+            yield
+        if self._stray:
+            raise StrayParticle(self._stray)
+        shape, firsts, widths = [len(edges) - 1 for edges in self._edges], [], []
+        for axis, edges in enumerate(self._edges):
+            lo = corners[:, axis] - self._origin[axis]
+            first, stop = (edges.searchsorted(x.clip(0, edges[-1])) for x in (lo, lo + self._cut.tile[axis]))
+            firsts.append(first)
+            widths.append(stop - first)
+        offsets = np.array([*product(*(range(max(1, each.max())) for each in widths))]).T
+        bins = np.ravel_multi_index(
+            [a[:, None] + b for a, b in zip(firsts, offsets, strict=True)], shape, "clip"
+        )
+        is_in = np.all([b < width[:, None] for width, b in zip(widths, offsets, strict=True)], axis=0)
+        starts = self._starts[bins]
+        lengths = (self._starts[bins + 1] - starts) * is_in
+        rows, at = np.empty(lengths.sum(), self._order.dtype), 0
+        for part in _runs(starts.ravel(), lengths.ravel(), ROWS_AT_ONCE):
+            rows[at : at + len(part)] = self._order[part]
+            if (at := at + len(part)) < len(rows):
+                yield
+        return lengths.sum(1), rows
+
+    def take(self, corners: Indices) -> Generator[None, None, TileRows]:
+        counts, rows = yield from self.rows_in(corners)
+        taken = [np.empty((len(rows), *field.shape[1:]), field.dtype) for field in self.fields]
+        for at in range(0, len(rows), each := rows_in_a_slab(self.fields)):
+            if at:
+                yield
+            for field, out in zip(self.fields, taken, strict=True):
+                out[at : at + each] = gathered(field, rows[at : at + each])
+        return TileRows(counts, taken)
+
+    def _sort(self) -> Iterator[None]:
+        cut, count = self._cut, len(self._cells)
+        for axis, (tile, at, size) in enumerate(zip(cut.tile, self._origin, self._sizes, strict=True)):
+            first, whole = (at, cut.domain[axis]) if cut.domain else (0, size)
+            edges = np.append(np.arange(-first % tile, size, tile), (0, size, whole - tile - first))
+            self._edges.append(np.unique(edges.clip(0, size)))
+        bins = math.prod(len(edges) - 1 for edges in self._edges)
+        # What each cell along an axis adds to a particle's bin.
+        by_cell, apart = [], bins
+        for edges in self._edges:
+            apart //= len(edges) - 1
+            by_cell.append(np.repeat(np.arange(len(edges) - 1) * apart, np.diff(edges)))
+        keys, counts = np.empty(count, np.min_scalar_type(bins)), np.zeros(bins + 1, np.int64)
+        for at in range(0, count, ROWS_AT_ONCE):
+            cells = self._cells[at : at + ROWS_AT_ONCE]
+            key = np.zeros(len(cells), np.int64)
+            for axis, table in enumerate(by_cell):
+                within = cells[:, axis].astype(np.int64) - self._origin[axis]
+                if (unsigned := within.view(np.uint64)).max() >= len(table):
+                    self._stray = self._describe(at + int(np.argmax(unsigned >= len(table))))
+                    return
+                key += table.take(within)
+            keys[at : at + ROWS_AT_ONCE] = key
+            np.add.at(counts[1:], key, 1)
+            if count > ROWS_AT_ONCE:
+                yield
+        self._starts = counts.cumsum()
+        self._order, ends = np.empty(count, np.min_scalar_type(count)), self._starts[:-1].copy()
+        for at in range(0, count, ROWS_AT_ONCE):
+            key = keys[at : at + ROWS_AT_ONCE].astype(np.int64)
+            places = np.arange(len(key))
+            both = np.sort(key << ROW_BITS | places)  # far quicker than a stable argsort
+            key = both >> ROW_BITS
+            firsts = np.flatnonzero(np.diff(key, prepend=-1))
+            present, lengths = key[firsts], np.diff(firsts, append=len(key))
+            self._order[places + np.repeat(ends[present] - firsts, lengths)] = (both & ROWS_AT_ONCE - 1) + at
+            ends[present] += lengths
+            if count > ROWS_AT_ONCE:
+                yield
+
+    def _describe(self, row: int) -> str:
+        order = -1 if self._cut.cells_reversed else 1
+        cell, origin, sizes = (
+            tuple(x[::order]) for x in (self._cells[row].tolist(), self._origin, self._sizes)
+        )
+        return (
+            f"`{self._name}` has the cell {cell}, which is not in its box of {sizes} cells at {origin}: "
+            "count cells as `origin` does, and put each particle with the box that has its cell."
+        )
+
+
+class ParticleSource(Protocol):
+    """One box's particles of one species, on this node or borrowed."""
+
+    def take(self, corners: Indices, first: int) -> Generator[None, None, TileRows]:
+        """The tiles at these corners have the put's priorities from `first`."""
+
+
+class LocalRows(NamedTuple):
+    bins: SpeciesBins
+
+    def take(self, corners: Indices, first: int) -> Generator[None, None, TileRows]:
+        return self.bins.take(corners)
+
+
+class BorrowedRows(NamedTuple):
+    """A page of a lender's answer."""
+
+    priorities: Indices  # of the tiles that have particles in it, ascending
+    starts: Indices  # of their rows, and the last one's end
+    fields: list[Array]
+
+    def take(self, corners: Indices, first: int) -> Generator[None, None, TileRows]:
+        yield from ()
+        lo, hi = self.priorities.searchsorted((first, first + len(corners))).tolist()
+        counts = np.zeros(len(corners), np.int64)
+        counts[self.priorities[lo:hi] - first] = np.diff(self.starts[lo : hi + 1])
+        return TileRows(counts, [field[self.starts[lo] : self.starts[hi]] for field in self.fields])
+
+
+def no_rows(recipe: Recipe, species: int) -> ParticleSource:
+    fields = [as_raw(np.empty((0, *field.shape), field.dtype)) for field in recipe.fields_of(species)]
+    return BorrowedRows(np.zeros(0, np.int64), np.zeros(1, np.int64), fields)
+
+
+class MeshCutter(Protocol):
+    def cut(self, lo: int, hi: int) -> Generator[None, None, list[Bytes]]:
+        """The last column has the tiles' positions."""
+
+
+class ParticleCutter:
+    """Stands in for a mesh's cutter, and adds the particles."""
+
+    def __init__(self, recipe: Recipe, mesh: MeshCutter, sources: list[list[list[ParticleSource]]]) -> None:
+        """`sources` is by step, and then by species. Each has at least one."""
+        self._cut, self._mesh, self._sources = recipe.cut, mesh, sources
+
+    def cut(self, lo: int, hi: int) -> Generator[None, None, list[Bytes]]:
+        columns = yield from self._mesh.cut(lo, hi)
+        corners = columns[-1].view(np.int64).reshape(hi - lo, -1)
+        lengths: list[Array] = []
+        values: list[Array] = []
+        for states in (self._sources[:1], self._sources[1:]):
+            for of_species in zip(*states, strict=True):
+                parts, by_state = [], np.zeros((hi - lo, len(states)), np.int64)
+                for state, sources in enumerate(of_species):
+                    for source in sources:
+                        parts.append((yield from source.take(corners, lo)))
+                        by_state[:, state] += parts[-1].counts
+                        if not len(parts) % 64:
+                            yield
+                fields = yield from _by_tile(parts)
+                lengths += [by_state.sum(1).astype(LENGTH)] * len(fields)
+                values += fields
+                if self._cut.targets and states[0] is not self._sources[0]:
+                    values.append(by_state)
+        return [
+            np.ascontiguousarray(each).reshape(-1).view(np.uint8) for each in (*lengths, *columns, *values)
+        ]
+
+
+def _by_tile(parts: list[TileRows]) -> Generator[None, None, list[Array]]:
+    """Each tile's particles together, in the order of the parts."""
+    filled = [part for part in parts if len(part.fields[0])] or parts[:1]
+    if len(filled) == 1:
+        return filled[0].fields
+    counts = np.stack([part.counts for part in filled], axis=1)
+    starts = counts.cumsum().reshape(counts.shape) - counts
+    joined = [np.empty((counts.sum(), *field.shape[1:]), field.dtype) for field in filled[0].fields]
+    each, work = rows_in_a_slab(joined), 0
+    for number, part in enumerate(filled):
+        at = 0
+        for places in _runs(starts[:, number], part.counts, each):
+            for out, field in zip(joined, part.fields, strict=True):
+                _as_items(out)[places] = _as_items(field[at : at + len(places)])
+            at, work = at + len(places), work + len(places)
+            if work >= each:
+                work = 0
+                yield
+    return joined
+
+
+def _runs(starts: Indices, lengths: Indices, each: int) -> Iterator[Indices]:
+    """The numbers in these runs, one run after another, so many at a time."""
+    ends = lengths.cumsum()
+    for lo in range(0, ends[-1], each):
+        hi = min(ends[-1], lo + each)
+        runs = slice(ends.searchsorted(lo, "right"), ends.searchsorted(hi) + 1)
+        begins = ends[runs] - lengths[runs]
+        yield np.repeat(starts[runs] - begins, ends[runs].clip(lo, hi) - begins.clip(lo, hi)) + np.arange(
+            lo, hi
+        )
+
+
+def _as_items(rows: Array) -> Array:
+    """A contiguous array with each row as one item, which NumPy moves far more quickly."""
+    return rows.reshape(len(rows), -1).view(np.uint8).view(f"V{rows[:1].nbytes}")[:, 0]
+
+
+def gathered(field: Array, rows: Array) -> Array:
+    """`take` would first copy an array that is not contiguous."""
+    taken: Array = field.take(rows, 0) if field.flags.c_contiguous else np.ascontiguousarray(field[rows])
+    return taken
+
+
+def rows_in_a_slab(fields: list[Array]) -> int:
+    return max(1, 4 * SLAB_BYTES // sum(max(CACHE_LINE_BYTES, field[:1].nbytes) for field in fields))
