@@ -19,7 +19,7 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0, "fields": [],
+    "team": 0, "attached": 0, "fields": [], "rich": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -162,6 +162,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "fields": _fields(seed),
+        "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have

@@ -7,6 +7,8 @@ from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
 
+import numpy as np
+
 from benchmarks.span.field import KIND, BareNode, as_put, boxes, check, nbytes_of
 from headrace.core.columns import checksum
 from headrace.core.host import Host
@@ -17,6 +19,13 @@ JOINS = {  # the domain, its splits and a tile. No seam lies on the tiles' latti
     "32^3": ((400, 400, 400), (2, 2, 2), (32, 32, 32)),
     "16^2": ((4104, 4104), (2, 2), (16, 16)),
     "128^2": ((8200, 8200), (2, 2), (128, 128)),
+}
+PARTICLES = 8_000_000
+PARTICLE_TILES = {  # and whether they span eight boxes
+    "4^3": ((4, 4, 4), False),
+    "32^3": ((32, 32, 32), False),
+    "16^3 in 8 boxes": ((16, 16, 16), True),
+    "whole in 8 boxes": ((128, 128, 128), True),
 }
 
 
@@ -83,6 +92,31 @@ def join_rate(
     return nbytes / spent_s, checks
 
 
+def particle_rate(tile: tuple[int, ...], spans: bool, count: int = PARTICLES) -> float:
+    """Particles a second, likewise. They lie in no order, have 40 bytes each, and crowd towards one corner."""
+    domain, random = (128, 128, 128), np.random.default_rng(0)
+    declared = {"tile": tile, "particles": {"e": "cell"}} | ({"domain": domain} if spans else {})
+    (node, work), own_boxes = _node(), boxes(domain, (2, 2, 2) if spans else (1, 1, 1))
+    for number, box in enumerate(own_boxes):
+        rows, put = count // len(own_boxes), as_put(0, box)
+        cell = (put["origin"] + random.random((rows, 3)) ** 2 * put["u"].shape).astype("i4")
+        e = {"cell": cell, "v": cell * 0.5, "w": np.ones(rows, "f4")}
+        node.rank(number, 41 * rows + put["u"].nbytes, lambda: 0.0, declared).put(0, KIND, put | {"e": e})
+    sent, spent_s, began = 0, 0.0, time.thread_time()
+    work()
+    for outgoing in node.blocks():
+        spent_s += time.thread_time() - began
+        lengths, *_, corners, cells, v, _ = outgoing.parts
+        cell = cells.view("i4").reshape(-1, 3)
+        within = cell - corners.view("i8").reshape(-1, 3).repeat(lengths.view("u4"), 0)
+        if not (((within >= 0) & (within < tile)).all() and np.array_equal(v.view("f8"), cell.ravel() * 0.5)):
+            raise RuntimeError("A particle is wrong.")
+        sent, began = sent + len(cell), time.thread_time()
+    if sent != count:
+        raise RuntimeError(f"{sent} particles of {count} were sent.")
+    return count / spent_s
+
+
 def measure(steps: int) -> dict[str, Any]:
     puts = {name: round(put_ratio(sizes, 8 * steps), 2) for name, sizes in PUTS.items()}
     joins = {}
@@ -99,4 +133,14 @@ def measure(steps: int) -> dict[str, Any]:
         joined, plain = (statistics.median(rates) for rates in zip(*pairs, strict=True))
         print(f"{name}: joined {joined / 1e9:.2f} GB/s, cut {plain / 1e9:.2f}", flush=True)
         joins[name] = round(joined / plain, 2)
-    return {"put_ratio": max(puts.values()), "puts": puts, "join_ratio": min(joins.values()), "joins": joins}
+    particles = {
+        name: round(statistics.median(particle_rate(*case) for _ in range(3)) / 1e6, 1)
+        for name, case in PARTICLE_TILES.items()
+    }
+    figures = {
+        "put_ratio": max(puts.values()),
+        "puts": puts,
+        "join_ratio": min(joins.values()),
+        "joins": joins,
+    }
+    return figures | {"million_particles_per_s": min(particles.values()), "particles": particles}

@@ -45,6 +45,14 @@ RULES: dict[str, dict[str, Any]] = {
     },
 }
 
+# What a mix that is `rich` adds. Ranks ask `wants` about the kinds that have particles.
+WITH_PARTICLES = {"shared": ("p",), "particles": {"e": "cell"}}
+RICH: dict[str, dict[str, Any]] = {
+    "mesh": WITH_PARTICLES,
+    "field": WITH_PARTICLES,
+    "ghosted": {"max_weight": 2},
+}
+
 
 def noise(*parts: ArrayLike) -> Array:
     x = np.zeros(1, np.uint64)
@@ -115,11 +123,25 @@ def field(kind: str, history: int, step: int, xs: Array, ys: Array) -> Array:
     return u.astype(np.float32) if "coarsen" in spanning.RULES[kind] else u
 
 
+def uncut(salt: int, step: int, xs: Array, ys: Array) -> dict[str, Array]:
+    """The shared array, and the particles in these cells of the domain. A cell has none, one or two."""
+    cells = np.stack(np.meshgrid(xs, ys, indexing="ij"), -1).reshape(-1, 2)
+    cells = cells.repeat((noise(salt, step, *cells.T, 5) % 8 - 5).clip(0), 0)
+    return {"p": noise(salt, step, np.arange(3), 4), "e/cell": cells, "e/v": noise(salt, step, *cells.T, 6)}
+
+
+def weights(step: int, height: int, width: int) -> Array:
+    """Of the tiles of the mesh with ghosts."""
+    return 1 + (np.arange(len(corners(height, width))).reshape(-1, -(-width // TILE)) + step) % 2
+
+
 def target_steps(step: int, targets: int | None) -> list[int]:
     return [step + AFTER * k for k in range(1, (targets or 1) + 1)]
 
 
-def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tuple[str, str]]:
+def verify(
+    kind: str, samples: Any, targets: int | None, kb: int, is_rich: bool = False
+) -> Iterator[tuple[str, str]]:
     """Yields a promise and a sentence for whatever in a batch's samples of one kind is not what was put."""
     fields = {name: samples[name] for name in samples.names}
     if samples.attributes != RULES.get(kind, {}).get("attributes", {}):
@@ -146,11 +168,17 @@ def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tu
             due = _joined(kind, salt, step, corner, targets)
         else:
             got["position"] = np.array(samples.position[i].tolist())
+            if is_rich and kind == "ghosted":  # with weights, only its position says which tile it is
+                origin, *sizes = ghosted(step)
+                index = corners(*sizes).index(tuple((got["position"] - origin).tolist()))
             due = (
                 _tile(salt, step, index, targets, bool(got["many"]))
                 if kind == "mesh"
                 else _ghosted(salt, step, index)
             )
+        if is_rich and "particles" in RICH.get(kind, ()):
+            due |= _uncut(salt, step, due["position"], targets)
+            _sort_particles(got)
         due["at"] = np.array(step / 2)
         if kind in PAIRED:
             later = target_steps(step, targets)
@@ -189,6 +217,23 @@ def _tile(salt: int, step: int, index: int, targets: int | None, many: bool) -> 
         "position": np.array([origin + x, y]),
         "box": np.array(origin),
     }
+
+
+def _uncut(salt: int, step: int, corner: Array, targets: int | None) -> dict[str, Array]:
+    xs, ys = corner[:, None] + np.arange(TILE)
+    due, *later = (uncut(salt, at, xs, ys) for at in (step, *target_steps(step, targets)))
+    due["target/p"] = _window([each["p"] for each in later], targets)
+    due |= {f"target/{name}": np.concatenate([each[name] for each in later]) for name in ("e/cell", "e/v")}
+    return due | ({"target/e/@counts": np.array([len(each["e/v"]) for each in later])} if targets else {})
+
+
+def _sort_particles(got: dict[str, Array]) -> None:
+    """By cell, within each step. No order is promised."""
+    for species in ("e/", "target/e/"):
+        cells = got[f"{species}cell"]
+        counts = got.get(f"{species}@counts", np.array([len(cells)]))
+        order = np.lexsort((cells[:, 1], cells[:, 0], np.arange(len(counts)).repeat(counts)))
+        got |= {species + name: got[species + name][order] for name in ("cell", "v")}
 
 
 def _ghosted(salt: int, step: int, index: int) -> dict[str, Array]:

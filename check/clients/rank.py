@@ -56,6 +56,7 @@ class Rank:
         self.reached = -1
         self.odd_steps: Counter[str] = Counter()  # that are still to have a put of that kind
         self.ghosts_at: tuple[int, int] | None = None  # the origin that was last declared
+        self.rich = data.RICH if self.mix["rich"] else {}
         self.attempt = 0  # how often it has gone back
         self.furthest = job["step"]  # of the steps that it has begun
         self.board = spanning.Board(Path(job["root"])) if self.mix["fields"] else None
@@ -92,10 +93,10 @@ class Rank:
         self.out = self.timed(producer, **who)
         window = {"target_after": data.AFTER, "targets": self.mix["targets"]}
         for kind in ("mesh", "parts"):
-            self.timed(self.out.declare, kind, **data.RULES[kind], **window)
+            self.timed(self.out.declare, kind, **data.RULES[kind], **window, **self.rich.get(kind, {}))
         for kind in self.mix["fields"]:
             rules = spanning.RULES[kind] | (window if kind in data.PAIRED else {})
-            self.timed(self.out.declare, kind, domain=spanning.DOMAIN, **rules)
+            self.timed(self.out.declare, kind, domain=spanning.DOMAIN, **rules, **self.rich.get(kind, {}))
         if (board := self.board) and self.mix["calm"]:  # as in MPI_Init
             board.show(self.job["slot"], self.place)
             until(lambda: len(board.steps_beside(self.place)) >= spanning.ranks_of(self.mix), 60)
@@ -114,6 +115,13 @@ class Rank:
             asked |= {"history": self.place.history, "slab": slab, "nudge": fields["nudge"]}
             fields["origin"] = slab.first, 0
         salt = asked.get("history", self.salt)
+        if "weight" in fields:
+            asked["weight"] = float(np.sum(np.asarray(fields["weight"]))) / max(1, n)
+        if "particles" in self.rich.get(kind, ()):
+            rows = np.arange(*slab) if slab else box[0] + np.arange(box[1]) if box else np.arange(0)
+            fields |= data.uncut(salt, self.step, rows, np.arange(box[2] if box else spanning.DOMAIN[1]))
+            if not self.timed(self.out.wants, self.step, kind):  # a trainer would see that these are stale
+                fields |= {name: np.zeros_like(u) for name, u in fields.items() if isinstance(u, np.ndarray)}
         self.record("putting", **asked)
         if box:
             fields |= {"origin": (box[0], 0), "box": box[0]}
@@ -167,10 +175,17 @@ class Rank:
         if mix["ghosts"]:
             origin, height, width = data.ghosted(step)
             if origin != self.ghosts_at:
-                self.timed(self.out.declare, "ghosted", origin=origin, **data.RULES["ghosted"])
+                self.timed(
+                    self.out.declare,
+                    "ghosted",
+                    origin=origin,
+                    **data.RULES["ghosted"],
+                    **self.rich.get("ghosted", {}),
+                )
                 self.ghosts_at = origin
             u = np.moveaxis(data.cells(salt, step, 500, np.arange(height), np.arange(width + 2)), 0, -1)
-            self.put("ghosted", len(data.corners(height, width)), u=u)
+            heavy = {"weight": data.weights(step, height, width)} if self.rich else {}
+            self.put("ghosted", len(data.corners(height, width)), None, None, u=u, **heavy)
         for kind in +self.odd_steps:
             self.odd_steps[kind] -= 1
             n = data.ODD_SAMPLES[kind]

@@ -105,7 +105,9 @@ class Training:
         found = []
         for kind, s in batch.kinds.items():
             if len(s):
-                for promise, what in data.verify(kind, s, self.mix["targets"], self.mix["pad_kb"]):
+                for promise, what in data.verify(
+                    kind, s, self.mix["targets"], self.mix["pad_kb"], self.mix["rich"]
+                ):
                     self.wrong(promise, what)
                 found += _rows(kind, s, s.fresh, s["salt"], s.member, s.chance)
         if not 0 < len(found) == len(batch) <= self.job["batch"]:

@@ -65,7 +65,7 @@ def _shares(ev: Evidence, begin: float) -> None:
             count += 1
             estimate += 1 / chances[key] if key in ev.used else 0
             for group in ("all", str(key[0]), key[3]):
-                offered[group] += weights.get(str(key[0]), 1)
+                offered[group] += weights.get(str(key[0]), 1) * put.get("weight", 1)
                 used[group] += key in ev.used
     shares = {
         group: round(used[group] / offered[group] / (used["all"] / offered["all"]), 3) for group in used

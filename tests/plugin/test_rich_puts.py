@@ -14,18 +14,28 @@ from tests.puts.play import Feeders, judge
 from tests.spanning.others import at_once, make_run, rings_of
 from tests.system.rig import PATIENCE_S
 
-SAYABLE = [name for name, case in CASES.items() if not (case.asks or case["particles"] or case.weight == "each")]
+SAYABLE = [
+    name for name, case in CASES.items() if not (case.asks or case["particles"] or case.weight == "each")
+]
 
 
 def block(name, array, shape, start):
-    words = ["put", name, array.dtype.str[1:], *(n for a in (shape, start, array.shape) for n in (len(a), *a)), ""]
+    words = [
+        "put",
+        name,
+        array.dtype.str[1:],
+        *(n for a in (shape, start, array.shape) for n in (len(a), *a)),
+        "",
+    ]
     return " ".join(map(str, words)).encode() + array.tobytes()
 
 
 def write(case, tmp_path, built, has_shared=True):
     """Returns the feeders, and what the writers said."""
     rules = case.declared | {"take": "u"} | ({"weight": "burst"} if case.weight else {})
-    texts = {f"kinds.{KIND}.{name}": ", ".join(map(str, np.ravel(rule))).lower() for name, rule in rules.items()}
+    texts = {
+        f"kinds.{KIND}.{name}": ", ".join(map(str, np.ravel(rule))).lower() for name, rule in rules.items()
+    }
     xml = write_xml(tmp_path / "adios2.xml", output={"step": "cycle"} | texts)
     feeders = Feeders(min(2, case.ranks), make_run(tmp_path))
     feeders.keep_rate = case.keep_rate
@@ -34,7 +44,9 @@ def write(case, tmp_path, built, has_shared=True):
         for rank in range(case.ranks):
             where = {"HEADRACE_RUN": tmp_path, "HEADRACE_RANK": rank, "HEADRACE_START": 1}
             env = os.environ | {k: str(v) for k, v in (where | {"ADIOS2_PLUGIN_PATH": built / "lib"}).items()}
-            writers.append(stack.enter_context(subprocess.Popen([built / "boxes", xml, "C"], env=env, **pipes)))
+            writers.append(
+                stack.enter_context(subprocess.Popen([built / "boxes", xml, "C"], env=env, **pipes))
+            )
             assert writers[-1].stdout.readline() == b"open\n"
             (ring,) = rings_of(writers[-1].pid).values()
             feeders.feeders[rank % 2].attach(np.memmap(ring))

@@ -6,7 +6,9 @@ from itertools import pairwise, product
 
 import numpy as np
 
-KIND, MESH, PARTICLES, STALE = "f", (22, 20), 300, -1
+from tests.spanning.cases import KIND as KIND
+
+MESH, PARTICLES, STALE = (22, 20), 300, -1
 SHARED, INSIDE = {"shared": ("p",)}, {"particles": {"e": "cell"}}
 TILES, PAIR, WINDOW = {"tile": (4, 6)}, {"target_after": 1}, {"target_after": 2, "targets": 3}
 ACROSS, WHOLE = {"domain": MESH, "tile": (4, 6)}, {"domain": MESH, "tile": MESH}

@@ -9,7 +9,8 @@ typedef struct {
     bool is_yes, passes;
     bool is_fixed; /* not before the kind's first put, when its declaration may yet change */
     double keep_share, gate;
-    int64_t used_in, used_at; /* the incarnation and step of its puts. The first is 0 until there is one. */
+    int64_t incarnation; /* the rank's as it was asked, and then that of its puts */
+    bool is_used;        /* by a put */
 } Answer;
 
 typedef struct {

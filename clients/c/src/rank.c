@@ -289,7 +289,7 @@ static void enter(Rank *rank, Put *put) {
     bool is_fixed = put->answer && put->answer->is_fixed;
     entry->keep_share = is_fixed ? put->answer->keep_share : keep_share_of(rank, put->kind);
     entry->gate = is_fixed ? put->answer->gate : 1;
-    if (put->answer) put->answer->used_in = entry->incarnation, put->answer->used_at = entry->step;
+    if (put->answer) put->answer->incarnation = entry->incarnation, put->answer->is_used = true;
 
     Size size = draws->is_common ? draw_in_common(rank, put) : draw_alone(rank, put);
     rank->budget.puts++;
@@ -508,8 +508,8 @@ headrace_status hr_wants(Rank *rank, int64_t step, const char *name, bool *wants
     TRY(hr_find_kind(&rank->kinds, name, &kind));
     Answers *answers = &kind->answers;
     const Answer *old = hr_answer_at(answers, step);
-    /* An answer holds until the rank has put that step and left it. */
-    if (old && (!old->used_in || (old->used_in == rank->writer.incarnation && old->used_at == rank->step))) {
+    /* The same question gets the same answer until the rank rewinds, or has put that step and left it. */
+    if (old && old->incarnation == rank->writer.incarnation && (step == rank->step || !old->is_used)) {
         *wants = old->is_yes;
         return HEADRACE_OK;
     }
@@ -526,6 +526,7 @@ headrace_status hr_wants(Rank *rank, int64_t step, const char *name, bool *wants
         answer.is_yes = answer.passes = true;
         answers->unasked_after = MIN(INT64_MAX - 1, step) + 1;
     }
+    answer.incarnation = rank->writer.incarnation;
     hr_remember(answers, answer);
     *wants = answer.is_yes;
     return HEADRACE_OK;

@@ -29,7 +29,8 @@ class Answer:
     keep_share: float | None = None  # None before the kind's first put, when its declaration may yet change
     gate: float = 1.0
     passes: bool = True
-    used_in: tuple[int, int] | None = None  # the incarnation and step of its puts
+    incarnation: int = 0  # the rank's as it was asked, and then that of its puts
+    is_used: bool = False  # by a put
 
 
 @dataclass
@@ -38,10 +39,11 @@ class KindAnswers:
     by_step: dict[int, Answer] = field(default_factory=dict)  # the oldest first
     passed_at: dict[int, int] = field(default_factory=dict)  # the last step to pass, by its phase
 
-    def standing(self, step: int, present: tuple[int, int | None]) -> Answer | None:
-        """An answer holds until the rank has put that step and left it. `present` is as `used_in`."""
+    def standing(self, step: int, incarnation: int, ranks_step: int | None) -> Answer | None:
+        """The same question gets the same answer until the rank rewinds, or has put that step and left it."""
         answer = self.by_step.get(step)
-        return answer if answer and answer.used_in in (None, present) else None
+        holds = answer and answer.incarnation == incarnation and (step == ranks_step or not answer.is_used)
+        return answer if holds else None
 
     def remember(self, step: int, answer: Answer) -> None:
         self.by_step.pop(step, None)

@@ -82,7 +82,7 @@ class Rank:
     def wants(self, step: int, kind: str | None) -> bool:
         step, kind = checked_step(step), DEFAULT_KIND if kind is None else kind
         answers, known = self.kinds.answers_for(kind, self.step), self.kinds.known.get(kind)
-        if answer := answers.standing(step, (self.incarnation, self.step)):
+        if answer := answers.standing(step, self.incarnation, self.step):
             return answer.is_yes
         if self.writer.stopped:
             answer = Answer(False, 0.0, passes=False)
@@ -94,6 +94,7 @@ class Rank:
             answer = answers.decide(step, cut, min(1.0, self.writer.keep_rate * known.weight), draw)
         else:
             answer, answers.unasked_at = Answer(True), step
+        answer.incarnation = self.incarnation
         answers.remember(step, answer)
         return answer.is_yes
 
@@ -400,7 +401,7 @@ class Rank:
 
 
 def _keep_to(answer: Answer, put: Put) -> None:
-    answer.used_in = put.id.incarnation, put.id.step
+    answer.incarnation, answer.is_used = put.id.incarnation, True
     if answer.keep_share is not None:
         put.keep_share, put.gate, put.is_stale = answer.keep_share, answer.gate, not answer.is_yes
         put.wanted *= answer.passes
