@@ -11,6 +11,7 @@ nav:
       - From the simulation:
           - Python: guides/python.md
           - Whole fields: guides/whole-fields.md
+          - Parameters, particles, rare events: guides/rich-puts.md
           - C, C++ and Fortran: guides/c-and-fortran.md
           - ADIOS2 and openPMD: guides/adios2-and-openpmd.md
           - Ensembles: guides/ensembles.md

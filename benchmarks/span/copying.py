@@ -21,11 +21,12 @@ JOINS = {  # the domain, its splits and a tile. No seam lies on the tiles' latti
     "128^2": ((8200, 8200), (2, 2), (128, 128)),
 }
 PARTICLES = 8_000_000
-PARTICLE_TILES = {  # and whether they span eight boxes
-    "4^3": ((4, 4, 4), False),
-    "32^3": ((32, 32, 32), False),
-    "16^3 in 8 boxes": ((16, 16, 16), True),
-    "whole in 8 boxes": ((128, 128, 128), True),
+PARTICLE_TILES = {  # and whether they span eight boxes, and are sorted
+    "16^3, sorted": ((16, 16, 16), False, True),
+    "4^3": ((4, 4, 4), False, False),
+    "32^3": ((32, 32, 32), False, False),
+    "16^3 in 8 boxes": ((16, 16, 16), True, False),
+    "whole in 8 boxes": ((128, 128, 128), True, False),
 }
 
 
@@ -92,14 +93,20 @@ def join_rate(
     return nbytes / spent_s, checks
 
 
-def particle_rate(tile: tuple[int, ...], spans: bool, count: int = PARTICLES) -> float:
-    """Particles a second, likewise. They lie in no order, have 40 bytes each, and crowd towards one corner."""
+def particle_rate(
+    tile: tuple[int, ...], spans: bool, is_sorted: bool = False, count: int = PARTICLES
+) -> float:
+    """Particles a second, likewise. They have 40 bytes each, and crowd towards one corner.
+
+    They lie in no order, or were sorted by blocks of 8 cells a side, as a code sorts them for its own sake.
+    """
     domain, random = (128, 128, 128), np.random.default_rng(0)
     declared = {"tile": tile, "particles": {"e": "cell"}} | ({"domain": domain} if spans else {})
     (node, work), own_boxes = _node(), boxes(domain, (2, 2, 2) if spans else (1, 1, 1))
     for number, box in enumerate(own_boxes):
         rows, put = count // len(own_boxes), as_put(0, box)
         cell = (put["origin"] + random.random((rows, 3)) ** 2 * put["u"].shape).astype("i4")
+        cell = cell[np.argsort(cell // 8 @ (256, 16, 1))] if is_sorted else cell
         e = {"cell": cell, "v": cell * 0.5, "w": np.ones(rows, "f4")}
         node.rank(number, 41 * rows + put["u"].nbytes, lambda: 0.0, declared).put(0, KIND, put | {"e": e})
     sent, spent_s, began = 0, 0.0, time.thread_time()

@@ -113,6 +113,14 @@ def whole_fields(here):
     assert (found["used"], found["dropped"]) == (59, {"no_target": 1})
 
 
+def rich_puts(here):
+    page = Page("docs/guides/rich-puts.md")
+    page.save_files(here)
+    shell(page.block_with("headrace run"), here)
+    found = totals(here / "my-run")
+    assert (found["used"], found["dropped"]) == (640, {})
+
+
 def python_guides_rollouts(here):
     declare, reserve = PYTHON.block_with("halo=6").splitlines()
     simulation = (
@@ -216,7 +224,7 @@ def sizing(here):
 WALKS = [
     *(tutorial_and_its_results, tutorials_drill, evaluation, python_guide, lightning, accelerate, readme),
     *(following, teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
-    whole_fields,
+    *(whole_fields, rich_puts),
 ]
 
 

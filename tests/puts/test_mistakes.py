@@ -72,7 +72,7 @@ def test_wrong_declarations_and_puts_are_refused_and_cost_nothing(node):
 
 @pytest.mark.parametrize("declared", [TILES | WINDOW, WHOLE | PAIR, HEAVY | PAIR])
 def test_no_put_after_a_no_gives_a_sample_whatever_happens_in_between(node, declared):
-    """The rank asks ahead and out of order, rewinds, and puts twice. The keep rate jumps, and the run stops."""
+    """The rank asks ahead, out of order, rewinds and puts twice. The keep rate jumps, and the run stops."""
     feeders, random, step, said, stale = node[0], np.random.default_rng(0), 0, {}, 0
     out = node[1](declared)
     for _ in range(500):

@@ -13,7 +13,7 @@ from headrace.core.columns import Bytes, Columns
 from headrace.core.samples import Permutation, PutId, Span
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
-from headrace.feeder.particles import MeshCutter, StrayParticle
+from headrace.feeder.particles import MeshCutter, ParticleCutter, StrayParticle
 from headrace.feeder.weights import WeightedOrder
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader
@@ -144,6 +144,8 @@ class HeldPut:
                 parts = chunk.columns.cut(first, first + count)
             else:
                 try:
+                    if isinstance(chunk.columns, ParticleCutter):
+                        count = yield from chunk.columns.fitting(first, first + count, MAX_BLOCK_BYTES)
                     parts = yield from chunk.columns.cut(first, first + count)
                 except StrayParticle as stray:
                     self._event_buffer.note_misfit(

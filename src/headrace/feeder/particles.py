@@ -18,6 +18,7 @@ from headrace.ring.declaration import Cut, Recipe
 
 ROW_BITS = 17
 ROWS_AT_ONCE = 1 << ROW_BITS
+SOURCES_AT_ONCE = 64
 
 
 class StrayParticle(Exception):
@@ -29,6 +30,11 @@ class TileRows(NamedTuple):
 
     counts: Indices  # for each of the block's tiles
     fields: list[Array]
+    rows: Array | None = None  # of those, unless they have nothing else
+
+    def read(self, lo: int, hi: int) -> list[Array]:
+        rows = self.rows
+        return [field[lo:hi] if rows is None else gathered(field, rows[lo:hi]) for field in self.fields]
 
 
 class SpeciesBins:
@@ -76,16 +82,6 @@ class SpeciesBins:
             if (at := at + len(part)) < len(rows):
                 yield
         return lengths.sum(1), rows
-
-    def take(self, corners: Indices) -> Generator[None, None, TileRows]:
-        counts, rows = yield from self.rows_in(corners)
-        taken = [np.empty((len(rows), *field.shape[1:]), field.dtype) for field in self.fields]
-        for at in range(0, len(rows), each := rows_in_a_slab(self.fields)):
-            if at:
-                yield
-            for field, out in zip(self.fields, taken, strict=True):
-                out[at : at + each] = gathered(field, rows[at : at + each])
-        return TileRows(counts, taken)
 
     def _sort(self) -> Iterator[None]:
         cut, count = self._cut, len(self._cells)
@@ -149,7 +145,8 @@ class LocalRows(NamedTuple):
     bins: SpeciesBins
 
     def take(self, corners: Indices, first: int) -> Generator[None, None, TileRows]:
-        return self.bins.take(corners)
+        counts, rows = yield from self.bins.rows_in(corners)
+        return TileRows(counts, self.bins.fields, rows)
 
 
 class BorrowedRows(NamedTuple):
@@ -183,10 +180,32 @@ class ParticleCutter:
     def __init__(self, recipe: Recipe, mesh: MeshCutter, sources: list[list[list[ParticleSource]]]) -> None:
         """`sources` is by step, and then by species. Each has at least one."""
         self._cut, self._mesh, self._sources = recipe.cut, mesh, sources
+        self._flat = [source for of_step in sources for of_species in of_step for source in of_species]
+        self._counts_bytes = 8 * len(recipe.particles) * len(sources)  # for each sample, at most
+        self._ready: tuple[tuple[int, int], list[Bytes], list[TileRows]] | None = None  # by `fitting`
+
+    def fitting(self, lo: int, hi: int, most_bytes: int) -> Generator[None, None, int]:
+        """How many of these priorities make a block. Tiles differ a lot, and gathering twice is slow."""
+        while True:
+            columns = yield from self._mesh.cut(lo, hi)
+            corners, found = columns[-1].view(np.int64).reshape(hi - lo, -1), []
+            sizes = np.full(hi - lo, sum(map(len, columns)) // (hi - lo) + self._counts_bytes)
+            for number, source in enumerate(self._flat, 1):
+                found.append(part := (yield from source.take(corners, lo)))
+                sizes += part.counts * sum(field[:1].nbytes for field in part.fields)
+                if not number % SOURCES_AT_ONCE:
+                    yield
+            if (count := max(1, int(sizes.cumsum().searchsorted(most_bytes, "right")))) == hi - lo:
+                self._ready = (lo, hi), columns, found
+                return count
+            hi = lo + count
 
     def cut(self, lo: int, hi: int) -> Generator[None, None, list[Bytes]]:
-        columns = yield from self._mesh.cut(lo, hi)
-        corners = columns[-1].view(np.int64).reshape(hi - lo, -1)
+        if not self._ready or self._ready[0] != (lo, hi):
+            yield from self.fitting(lo, hi, 1 << 62)
+        assert self._ready
+        (_, columns, taken), self._ready = self._ready, None
+        found = dict(zip(map(id, self._flat), taken, strict=True))
         lengths: list[Array] = []
         values: list[Array] = []
         for states in (self._sources[:1], self._sources[1:]):
@@ -194,10 +213,8 @@ class ParticleCutter:
                 parts, by_state = [], np.zeros((hi - lo, len(states)), np.int64)
                 for state, sources in enumerate(of_species):
                     for source in sources:
-                        parts.append((yield from source.take(corners, lo)))
+                        parts.append(found[id(source)])
                         by_state[:, state] += parts[-1].counts
-                        if not len(parts) % 64:
-                            yield
                 fields = yield from _by_tile(parts)
                 lengths += [by_state.sum(1).astype(LENGTH)] * len(fields)
                 values += fields
@@ -210,9 +227,9 @@ class ParticleCutter:
 
 def _by_tile(parts: list[TileRows]) -> Generator[None, None, list[Array]]:
     """Each tile's particles together, in the order of the parts."""
-    filled = [part for part in parts if len(part.fields[0])] or parts[:1]
-    if len(filled) == 1:
-        return filled[0].fields
+    filled = [part for part in parts if part.counts.any()] or parts[:1]
+    if len(filled) == 1 and (count := filled[0].counts.sum()) <= rows_in_a_slab(filled[0].fields):
+        return filled[0].read(0, count)
     counts = np.stack([part.counts for part in filled], axis=1)
     starts = counts.cumsum().reshape(counts.shape) - counts
     joined = [np.empty((counts.sum(), *field.shape[1:]), field.dtype) for field in filled[0].fields]
@@ -220,8 +237,8 @@ def _by_tile(parts: list[TileRows]) -> Generator[None, None, list[Array]]:
     for number, part in enumerate(filled):
         at = 0
         for places in _runs(starts[:, number], part.counts, each):
-            for out, field in zip(joined, part.fields, strict=True):
-                _as_items(out)[places] = _as_items(field[at : at + len(places)])
+            for out, field in zip(joined, part.read(at, at + len(places)), strict=True):
+                _as_items(out)[places] = _as_items(field)
             at, work = at + len(places), work + len(places)
             if work >= each:
                 work = 0

@@ -1,0 +1,40 @@
+# Weights for rare events
+
+**The problem.** Under overload every sample has the same chance. A burst that fills 2% of the tiles is then lost as often as calm plasma, though it is what the model most needs. Weights existed only for whole kinds and ranks, in the settings.
+
+**The decision.** A kind declares `max_weight`, and a put gives `weight`. Weights are rounded up to powers of two, and each such *class* is drawn by itself. The put stays one entry, one copy and one receipt: its priorities count the winners, heaviest class first, and no block crosses a class. `ring/weights.py` has the rule.
+
+## The options
+
+Only the last was built. The others were reasoned.
+
+| Option | Why not |
+|---|---|
+| Each class becomes a put of its own, as first planned | Up to 11 entries and receipts for one call. They must share one copy, find one target and count as one box of a domain, so windows, chains and the census would all change, in two languages. |
+| Priorities ordered by draw over weight | Runs with different keep rates could then take prefixes, as they do now. But every block would mix chances, and nothing downstream has a chance for each sample. |
+| The feeder decides, from a copy of everything | The receipt could not say what was kept, and a put with no winner would still be copied. |
+| **One put, whose winners are listed class by class** | Only the feeder's map from priority to tile changes. The ledger, the stagers' ranges and the trainers are as before. |
+
+The price is that `index` only names a sample of such a kind: `position` says which tile it is. And two runs on one ring each have their own map, since they have other winners.
+Rows with weights are copied whole and cut by the feeder, so there is one mechanism. They cannot be ragged, and the rank copies the losers too.
+
+**Traps that were seen before they were built.**
+
+- Taking a class's first members in the *put's* permutation is not fair. That permutation is a rotation, so a member that follows a long gap comes first more often. Each class has a permutation of its own.
+- An heir cannot read the classes of a chunk that has been freed. It needs them only to learn how many an attached run wanted, and the mark of what was sent says that.
+- `weighted=True` would not do with a `domain`: lenders must copy every step in which the heaviest tile could win. So the largest weight is declared, for every kind alike.
+
+## Through the later stages
+
+A stager already thinned by priority over weight, for the weights in the settings, so a block now carries its own. The sifting of a backlog went by chance alone, and would have undone the weights: it now goes by chance over weight.
+
+| `tests/puts/test_weights.py` | Heavy samples kept | Sum of 1 / `chance`, over what was offered |
+|---|---|---|
+| 1,600 steps of 100 tiles at a keep rate of 1/32, in pairs, with the feeder replaced once | All 3,200, with their targets | Within 2%; each row of tiles within 12% |
+| A stager thins, or sifts, 5,000 blocks to an eighth | All 100 | Within 15% |
+
+## What is left
+
+- A rank that is short of time or room draws among its puts without looking at weights. `chance` stays true, but a burst can then be lost. So can one that is dropped as `too_old` or `lagged`.
+- The feeder learns a put's classes only if it is copied. Where few puts are, as with one sample a put, the demand that it reports counts the others at a weight of 1.
+- With a `domain`, a tile has the weight that its owner gave. Ranks that disagree get a true `chance`, but not the larger weight.
