@@ -16,8 +16,9 @@ from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
 from headrace.feeder.slabs import CACHE_LINE_BYTES, SLAB_BYTES
 from headrace.ring.declaration import Cut, Recipe
 
-ROW_BITS = 17
-ROWS_AT_ONCE = 1 << ROW_BITS
+ROW_BITS = 14
+ROWS_AT_ONCE = 1 << ROW_BITS  # so few that the sort's temporary arrays stay in the cache
+ROWS_A_TURN = 1 << 18  # between two yields
 SOURCES_AT_ONCE = 64
 
 
@@ -59,13 +60,16 @@ class SpeciesBins:
 
     def rows_in(self, corners: Indices) -> Generator[None, None, tuple[Indices, Array]]:
         """How many particles each tile has in this box, and their rows. Raises StrayParticle."""
+        within = corners - self._origin
+        if not ((within < self._sizes) & (-within < self._cut.tile)).all(1).any():  # it has only their halos
+            return np.zeros(len(corners), np.int64), np.zeros(0, np.int64)
         for _ in self._sorting:  # `yield from` would close it for all, if this block is dropped
             yield
         if self._stray:
             raise StrayParticle(self._stray)
         shape, firsts, widths = [len(edges) - 1 for edges in self._edges], [], []
         for axis, edges in enumerate(self._edges):
-            lo = corners[:, axis] - self._origin[axis]
+            lo = within[:, axis]
             first, stop = (edges.searchsorted(x.clip(0, edges[-1])) for x in (lo, lo + self._cut.tile[axis]))
             firsts.append(first)
             widths.append(stop - first)
@@ -77,7 +81,7 @@ class SpeciesBins:
         starts = self._starts[bins]
         lengths = (self._starts[bins + 1] - starts) * is_in
         rows, at = np.empty(lengths.sum(), self._order.dtype), 0
-        for part in _runs(starts.ravel(), lengths.ravel(), ROWS_AT_ONCE):
+        for part in _runs(starts.ravel(), lengths.ravel(), ROWS_A_TURN):
             rows[at : at + len(part)] = self._order[part]
             if (at := at + len(part)) < len(rows):
                 yield
@@ -107,20 +111,22 @@ class SpeciesBins:
                 key += table.take(within)
             keys[at : at + ROWS_AT_ONCE] = key
             np.add.at(counts[1:], key, 1)
-            if count > ROWS_AT_ONCE:
+            if at and not at % ROWS_A_TURN:
                 yield
         self._starts = counts.cumsum()
         self._order, ends = np.empty(count, np.min_scalar_type(count)), self._starts[:-1].copy()
+        wide = np.int32 if bins << ROW_BITS <= 1 << 31 else np.int64
+        all_places = np.arange(min(count, ROWS_AT_ONCE), dtype=wide)
         for at in range(0, count, ROWS_AT_ONCE):
-            key = keys[at : at + ROWS_AT_ONCE].astype(np.int64)
-            places = np.arange(len(key))
+            key = keys[at : at + ROWS_AT_ONCE].astype(wide)
+            places = all_places[: len(key)]
             both = np.sort(key << ROW_BITS | places)  # far quicker than a stable argsort
             key = both >> ROW_BITS
-            firsts = np.flatnonzero(np.diff(key, prepend=-1))
+            firsts = np.append(0, 1 + np.flatnonzero(key[1:] != key[:-1]))
             present, lengths = key[firsts], np.diff(firsts, append=len(key))
             self._order[places + np.repeat(ends[present] - firsts, lengths)] = (both & ROWS_AT_ONCE - 1) + at
             ends[present] += lengths
-            if count > ROWS_AT_ONCE:
+            if at and not at % ROWS_A_TURN:
                 yield
 
     def _describe(self, row: int) -> str:

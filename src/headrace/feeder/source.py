@@ -385,7 +385,10 @@ class RingSource:
             entry, chunks = own_part(
                 entry, chunks, share, partial(self._kept_at, put, recipe, entry, chunks, weights)
             )
-        self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        asked = (
+            entry.wanted / put.count if recipe and recipe.cut.max_weight and put.count else entry.keep_share
+        )
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked)
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
 
@@ -458,11 +461,13 @@ class RingSource:
             recipe.cut, Permutation(self._seed, put), share, draw, weights.counts if weights else ()
         )
 
-    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
+    def _write_offer(
+        self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry], asked: float
+    ) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
-        event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
+        event_buffer.write(Offered(put, entry.nbytes, asked, entry.blocked_ms, entry.excused_ms))
         self._note_block(entry.blocked_ms, unexcused_ms := entry.blocked_ms - entry.excused_ms)
         counts = {"offered": put.count, "offered_bytes": entry.nbytes}
         dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for chunk in chunks))

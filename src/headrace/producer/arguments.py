@@ -164,6 +164,8 @@ def _is_plain(value: Any) -> bool:
     """Whether reading it runs none of the caller's code, which could wait for a file or a GPU."""
     if type(value) is Ragged:
         return _is_plain(value.values) and _is_plain(value.offsets)
+    if type(value) is dict:  # a species
+        return all(isinstance(each, PLAIN) for each in value.values())
     if type(value) in (list, tuple):
         return len(value) <= MOST_INSPECTED and all(issubclass(each, PLAIN) for each in set(map(type, value)))
     return isinstance(value, PLAIN)

@@ -81,7 +81,9 @@ class Offered(Record):
 
     put: PutId
     nbytes: int
-    keep_share: float  # each sample's chance under the keep rate and the policy
+    keep_share: (
+        float  # each sample's chance under the keep rate and the policy; with weights, the part wanted
+    )
     blocked_ms: float  # the rank's time in our calls for this step, up to and including this put
     excused_ms: float = 0.0  # of that, what it spent waiting for a core
 
