@@ -119,7 +119,12 @@ class Rank:
             asked["weight"] = float(np.sum(np.asarray(fields["weight"]))) / max(1, n)
         if "particles" in self.rich.get(kind, ()):
             rows = np.arange(*slab) if slab else box[0] + np.arange(box[1]) if box else np.arange(0)
-            fields |= data.uncut(salt, self.step, rows, np.arange(box[2] if box else spanning.DOMAIN[1]))
+            fields |= data.uncut(
+                self.place.history if slab else self.salt,
+                self.step,
+                rows,
+                np.arange(box[2] if box else spanning.DOMAIN[1]),
+            )
             if not self.timed(self.out.wants, self.step, kind):  # a trainer would see that these are stale
                 fields |= {name: np.zeros_like(u) for name, u in fields.items() if isinstance(u, np.ndarray)}
         self.record("putting", **asked)

@@ -116,7 +116,7 @@ class SpeciesBins:
         self._starts = counts.cumsum()
         self._order, ends = np.empty(count, np.min_scalar_type(count)), self._starts[:-1].copy()
         wide = np.int32 if bins << ROW_BITS <= 1 << 31 else np.int64
-        all_places = np.arange(min(count, ROWS_AT_ONCE), dtype=wide)
+        all_places: Indices = np.arange(min(count, ROWS_AT_ONCE), dtype=wide)
         for at in range(0, count, ROWS_AT_ONCE):
             key = keys[at : at + ROWS_AT_ONCE].astype(wide)
             places = all_places[: len(key)]
