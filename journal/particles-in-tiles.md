@@ -10,7 +10,7 @@
 |---|---|---|
 | Where a particle is | Cells that the user gives | Positions need the spacing, the staggering and a rule for rounding, each a guess. |
 | Who sorts | The feeder, and only a box that some kept sample needs | The rank has 500 ms. |
-| How | Counting, in slabs of 131,072, with one plain sort of key and row together in each | One `argsort` of a box is a call of seconds, in which the feeder is taken for lost. |
+| How | Counting, in slabs, with one plain sort of key and row together in each | One `argsort` of a box is a call of seconds, in which the feeder is taken for lost. |
 | What is sorted | An index, of 4 bytes a particle | Sorted copies would read faster, but double the memory, also where 1 tile in 32 is kept. |
 | A cell outside the box | The feeder drops the put, and names the cell | The rank could refuse at once, but only by reading every cell within its deadline. |
 | A window's targets | One ragged field, and `@counts` | A field for each of up to 256 targets |
@@ -19,7 +19,15 @@
 
 `python -m benchmarks span --only copying`: 8 million particles of 40 bytes in three fields, from the ring to the last block, in processor time on a busy machine. The target was 10 million a second.
 
-RATES
+| Millions a second, two or three runs each | First form | Blocks sized before gathering | And slabs of 16,384, keys of 32 bits | The same, on a still busier machine |
+|---|---|---|---|---|
+| Sorted by blocks of 8³, tiles of 16³ | | 10.8 to 10.9 | 10.0 to 12.7 | 11.8 to 14.8 |
+| In no order, tiles of 4³ | 3.4 to 3.5 | 5.5 to 5.8 | 6.1 to 6.5 | **4.0 to 5.5** |
+| In no order, tiles of 32³ | 8.8 to 9.8 | 7.5 to 8.2 | 8.0 to 8.9 | **5.1 to 8.2** |
+| In no order, 16³ in 8 boxes | 7.9 | 7.2 to 7.4 | 7.7 to 8.7 | **4.3 to 5.9** |
+| In no order, a whole field in 8 boxes | 3.2 to 13.0 | 7.9 to 15.7 | 7.2 to 12.4 | **7.8 to 10.7** |
+
+Only the first change is beyond the noise. The first form gathered a block, found it over 1 MB since tiles differ, and gathered it again.
 
 **What stands in the way** is the memory's latency. To fetch one row of one field from a random place took 22 to 38 ns by `take`, and 27 to 39 by the native gather, which prefetches. That was my wrong guess: it gained nothing, and is not used.
 So three fields in no order cost about 95 ns a particle before any sorting. Indexing rows as single items took twice as long as `take`.

@@ -33,8 +33,18 @@ A stager already thinned by priority over weight, for the weights in the setting
 | 1,600 steps of 100 tiles at a keep rate of 1/32, in pairs, with the feeder replaced once | All 3,200, with their targets | Within 2%; each row of tiles within 12% |
 | A stager thins, or sifts, 5,000 blocks to an eighth | All 100 | Within 15% |
 
+On real processes, `python -m check --seed 10 --seconds 50 --mix '{"ghosts":true,"c_ranks":[1,2]}'` is a twenty-fold overload in which half of one kind's tiles weigh 2, and ranks ask `wants` about another. In one run, the two were used at 0.98 and 0.995 of their due, and the sum of 1 / `chance` was 1.005.
+
+In one real run, two ranks put 1,000 steps of 100 paired tiles across a `domain`, with particles, at about 20 times what training took. Two tiles of each step weighed 64.
+
+| Steps | 0 to 199 | To 399 | To 599 | To 799 | To 999 |
+|---|---|---|---|---|---|
+| Heavy tiles used, of 400 | **113** | **131** | **50** | 302 | 398, which is all that had a target |
+| Sum of 1 / `chance`, of 20,000 | 19,274 | 19,333 | 21,584 | 15,587 | 19,707 |
+
 ## What is left
 
+- The first 600 steps above are the 30 s for which a load is not yet an overload. The newest samples are trained on meanwhile, whatever they weigh, and the backlog is then sifted to 1 in 5,000, which a weight of 64 cannot outlast. To draw heavy blocks first in that time would save them, and was not built.
 - A rank that is short of time or room draws among its puts without looking at weights. `chance` stays true, but a burst can then be lost. So can one that is dropped as `too_old` or `lagged`.
 - The feeder learns a put's classes only if it is copied. Where few puts are, as with one sample a put, the demand that it reports counts the others at a weight of 1.
 - With a `domain`, a tile has the weight that its owner gave. Ranks that disagree get a true `chance`, but not the larger weight.

@@ -54,9 +54,10 @@ class RingRoom:
             self.reclaim()
 
     def has_any_slot(self) -> bool:
-        if self.writer.slots_for_puts < 2:
-            self._looks_left += 1
-            self.reclaim()
+        if self.writer.slots_for_puts >= 2:
+            return True
+        self._looks_left += 1
+        self.reclaim()
         return self.writer.slots_for_puts >= 2
 
     def reclaim(self) -> None:
