@@ -44,7 +44,7 @@ In one real run, two ranks put 1,000 steps of 100 paired tiles across a `domain`
 
 ## What is left
 
-- The first 600 steps above are the 30 s for which a load is not yet an overload. The newest samples are trained on meanwhile, whatever they weigh, and the backlog is then sifted to 1 in 5,000, which a weight of 64 cannot outlast. To draw heavy blocks first in that time would save them, and was not built.
+- The first 600 steps above are the 30 s for which a load is not yet an overload. Heavy blocks join the backlog later than others, but are not drawn first, and the backlog is then sifted to 1 in 5,000, which a weight of 64 cannot outlast. Training could have taken all of them (N200).
 - A rank that is short of time or room draws among its puts without looking at weights. `chance` stays true, but a burst can then be lost. So can one that is dropped as `too_old` or `lagged`.
 - The feeder learns a put's classes only if it is copied. Where few puts are, as with one sample a put, the demand that it reports counts the others at a weight of 1.
 - With a `domain`, a tile has the weight that its owner gave. Ranks that disagree get a true `chance`, but not the larger weight.
