@@ -30,7 +30,7 @@
 Only the first change is beyond the noise. The first form gathered a block, found it over 1 MB since tiles differ, and gathered it again.
 
 **What stands in the way** is the memory's latency. To fetch one row of one field from a random place took 22 to 38 ns by `take`, and 27 to 39 by the native gather, which prefetches. That was my wrong guess: it gained nothing, and is not used.
-So three fields in no order cost about 95 ns a particle before any sorting. Indexing rows as single items took twice as long as `take`.
+So three fields in no order cost about 95 ns a particle before any sorting. Huge pages brought a row of 24 bytes only from 36 ns to 26. Indexing rows as single items took twice as long as `take`.
 
 ## What is left
 

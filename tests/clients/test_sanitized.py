@@ -12,6 +12,8 @@ FILES = [
     *sorted(ROOT.glob("tests/producer/test_*.py")),
     ROOT / "tests/clients/test_settings.py",
     ROOT / "tests/clients/test_declaring.py",
+    ROOT / "tests/puts/test_cases.py",
+    ROOT / "tests/puts/test_mistakes.py",
 ]
 CHOSEN = "(test_settings or test_declaring or [c] or [c- or -c]) and not (heavy or far_too_large)"
 PARTS = 6

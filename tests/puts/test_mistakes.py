@@ -121,3 +121,19 @@ def test_a_particle_outside_its_box_is_named(node, declared):
         "`e/cell` has the cell (10, 3), which is not in its box of (11, 20) cells at (11, 0)"
         in feeders.sentences[0]
     )
+
+
+@pytest.mark.parametrize(("lag", "may_lose"), [(1.9, False), (8, True)])
+def test_ranks_that_hear_different_keep_rates_join_no_stale_box(node, lag, may_lose):
+    feeders, open_rank = node
+    outs, feeders.keep_rate = [open_rank(WHOLE | PAIR) for _ in range(2)], 1 / 4
+    (source,), steer = feeders.feeders[1].sources, feeders.feeders[1].sources[0].steer
+    source.steer = lambda keep_rate, stopped: steer(keep_rate / lag, stopped)
+    feeders.run(1)
+    for step in range(150):
+        for rank, out in enumerate(outs):
+            out.put(step, KIND, origin=(11 * rank, 0), u=U[:11] + (1 if out.wants(step, KIND) else STALE))
+        feeders.run(0.05)
+    feeders.run(5)
+    assert all((array == 1).all() for *_, sample in feeders.samples for array in sample.values())
+    assert len(feeders.samples) > 3 and ("piece_dropped" in feeders.totals()) == may_lose

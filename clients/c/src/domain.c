@@ -58,7 +58,8 @@ static int64_t corners_before(const headrace_declaration *declared, int axis, in
     return round_up(cell > whole - tile ? whole : MAX(0, cell), tile) / tile;
 }
 
-int64_t hr_owned(const headrace_declaration *declared, int axis, int64_t at, int64_t size, int64_t step, int64_t *first) {
+int64_t hr_owned(const headrace_declaration *declared, int axis, int64_t at, int64_t size, int64_t step,
+                 int64_t *first) {
     at -= (int64_t)(XXH3_64bits_withSeed(&step, sizeof step, (uint64_t)axis) % (uint64_t)declared->tile[axis]);
     *first = corners_before(declared, axis, at);
     return corners_before(declared, axis, at + size) - *first;

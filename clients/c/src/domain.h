@@ -12,7 +12,8 @@ headrace_status hr_check_cells(const Field *field, int64_t cell_bytes, const hea
 
 /* As in ring/anchors.py. The second returns how many tiles a box owns along one axis, from `first`. */
 double hr_gate(const headrace_declaration *declared, double share);
-int64_t hr_owned(const headrace_declaration *declared, int axis, int64_t at, int64_t size, int64_t step, int64_t *first);
+int64_t hr_owned(const headrace_declaration *declared, int axis, int64_t at, int64_t size, int64_t step,
+                 int64_t *first);
 
 /* Counts the samples that arrays at this origin own, and takes their ghosts off `fields->bytes`. With no box, both
  * are 0. The rank is only for the message. */

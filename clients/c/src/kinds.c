@@ -49,7 +49,8 @@ void hr_forget_unused_kind(Kinds *kinds) {
 enum { TEXTS = 4 };
 
 static const char **text_of(headrace_declaration *declared, int number) {
-    return (const char **[TEXTS]){&declared->attributes, &declared->match, &declared->shared, &declared->particles}[number];
+    return (const char **[TEXTS]){&declared->attributes, &declared->match, &declared->shared,
+                                  &declared->particles}[number];
 }
 
 static void free_texts(headrace_declaration *declared) {
@@ -173,7 +174,9 @@ static void write_names(FILE *text, const char *key, const char *names) {
 }
 
 /* Those that a field's shape in the schema leaves out. */
-static int skipped_axes(const Field *field, int cut_axes) { return field->role == MESH ? MAX(1, cut_axes) : field->role == PARTICLES; }
+static int skipped_axes(const Field *field, int cut_axes) {
+    return field->role == MESH ? MAX(1, cut_axes) : field->role == PARTICLES;
+}
 
 static void write_cut(FILE *text, const headrace_declaration *declared) {
     write_numbers(text, ",\"cut\":{\"tile\":", declared->tile, declared->mesh_axes);

@@ -97,7 +97,8 @@ static headrace_status weigh(const Rank *rank, Put *put) {
     if (!put->kind->declared.max_weight || !put->entry.samples) return HEADRACE_OK;
     if (is_stale(put) || (rank->gathering.is_late && put->weights.given.ndim)) put->weights.given.name = NULL;
     put->room_bytes += hr_aligned(put->entry.samples);
-    return hr_weigh(&put->weights, &put->fields, &put->kind->declared, put->origin, put->entry.step, put->entry.samples);
+    return hr_weigh(&put->weights, &put->fields, &put->kind->declared, put->origin, put->entry.step,
+                    put->entry.samples);
 }
 
 static headrace_status check_count(const Put *put) {
@@ -343,8 +344,8 @@ static double copy_whole(Rank *rank, Put *put) {
     if (!keep && !put->is_target) return 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
     writer->takes_last = is_paired && !put->is_target && bytes > writer->most_bytes / FEW_COPIES;
-    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, put->weights.classes, &put->entry,
-                                keep, put->stop_at);
+    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, put->weights.classes,
+                                &put->entry, keep, put->stop_at);
     writer->takes_last = false;
     if (writer->chunk_count && is_paired)
         hr_extend_chain(&rank->chains, put->chain, bytes, hr_own_now_s() - put->began, keep);
@@ -519,8 +520,9 @@ headrace_status hr_wants(Rank *rank, int64_t step, const char *name, bool *wants
         answer.is_fixed = true;
     } else if (kind->schema) {
         const Settings *settings = &rank->settings;
-        double draw = hr_has_domain(&kind->declared) ? hr_common_draw(settings->seed, hr_member(settings), kind->name, step)
-                                                     : hr_common_draw(rank->draws.seed, rank->asked++, "", 0);
+        double draw = hr_has_domain(&kind->declared)
+                          ? hr_common_draw(settings->seed, hr_member(settings), kind->name, step)
+                          : hr_common_draw(rank->draws.seed, rank->asked++, "", 0);
         answer = hr_answer(answers, step, &kind->declared, keep_share_of(rank, kind), draw);
     } else {
         answer.is_yes = answer.passes = true;

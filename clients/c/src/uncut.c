@@ -29,7 +29,8 @@ static const char *species_of(const char *name, const char *particles) {
 
 headrace_status hr_check_uncut_names(const headrace_declaration *declared) {
     if (declared->shared && !hr_cut_axes(declared))
-        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `shared` only with `tile`, `bunch`, `target_after` or `max_weight`.");
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Give `shared` only with `tile`, `bunch`, `target_after` or `max_weight`.");
     if (declared->particles && !declared->mesh_axes)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `particles` only with a `tile`, for them to lie in.");
     if (declared->shared && !hr_is_plain_name(declared->shared))
@@ -37,7 +38,8 @@ headrace_status hr_check_uncut_names(const headrace_declaration *declared) {
                        MAX_NAME_BYTES);
     for (const char *name = declared->particles; name; name = next_name(name)) {
         int slash = (int)strcspn(name, "/");
-        if (!hr_is_plain_name(name) || !slash || slash + 1 >= length_of(name) || species_of(name, declared->particles) != name)
+        if (!hr_is_plain_name(name) || !slash || slash + 1 >= length_of(name) ||
+            species_of(name, declared->particles) != name)
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Name each species once in `particles`, with the field of its cells, as \"e/cell,i/cell\".");
     }
@@ -81,7 +83,8 @@ headrace_status hr_check_particles(Fields *fields, const headrace_declaration *d
     const Field *first = fields->list + fields->count;
     for (const char *name = declared->particles; name; name = next_name(name)) {
         const Field *cells = find(first, fields->particle_count, name);
-        if (!cells || cells->given.ndim != 2 || cells->given.shape[1] != declared->mesh_axes || !strchr("iu", cells->given.dtype[1]))
+        if (!cells || cells->given.ndim != 2 || cells->given.shape[1] != declared->mesh_axes ||
+            !strchr("iu", cells->given.dtype[1]))
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Put `%.*s` with %ld integers for each particle: its cell along each axis of the tile.",
                            length_of(name), name, declared->mesh_axes);
@@ -93,7 +96,8 @@ headrace_status hr_check_particles(Fields *fields, const headrace_declaration *d
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give `%s` a row for each particle, as its species' other fields have, and under 2**31.",
                            given->name);
-        if (!field->row_bytes) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` some bytes for each particle.", given->name);
+        if (!field->row_bytes)
+            return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` some bytes for each particle.", given->name);
         fields->particle_bytes += field->bytes;
     }
     for (int axis = 0; axis < declared->mesh_axes && fields->particle_bytes; axis++)
@@ -112,5 +116,6 @@ headrace_status hr_set_uncut_aside(Fields *fields, const headrace_declaration *d
     fields->scalars -= fields->scalar_count;
     fields->count -= fields->scalar_count + fields->particle_count;
     if (fields->count) return check_shared(fields, declared);
-    return hr_fail(HEADRACE_BAD_ARGUMENT, "Put an array to cut beside `%s`, for it to arrive with.", fields->list->given.name);
+    return hr_fail(HEADRACE_BAD_ARGUMENT, "Put an array to cut beside `%s`, for it to arrive with.",
+                   fields->list->given.name);
 }

@@ -90,7 +90,8 @@ static int64_t kept_of(int64_t samples, double share, double gate, double dither
 int64_t hr_kept(const Weights *weights, int64_t samples, double share, double gate, double dither) {
     if (!weights->classes) return kept_of(samples, share, gate, dither);
     int64_t kept = 0;
-    for (int class = 0; class < CLASSES; class++) kept += kept_of(weights->counts[class], share * (1 << class), gate, dither);
+    for (int class = 0; class < CLASSES; class++)
+        kept += kept_of(weights->counts[class], share * (1 << class), gate, dither);
     return kept;
 }
 

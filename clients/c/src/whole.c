@@ -14,7 +14,8 @@
 enum { MAX_SAMPLE_BYTES = 1 << 30, MAX_ATTRIBUTES_BYTES = 1 << 16, ALIGNMENT = 64 };
 
 int hr_cut_axes(const headrace_declaration *declared) {
-    return declared->mesh_axes ? (int)declared->mesh_axes : declared->bunch || declared->target_after || declared->max_weight;
+    return declared->mesh_axes ? (int)declared->mesh_axes
+                               : declared->bunch || declared->target_after || declared->max_weight;
 }
 
 static bool within(int64_t number, int64_t least) { return least <= number && number <= MAX_NUMBER; }
@@ -71,7 +72,8 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
                            hr_cut_axes(declared));
     }
     TRY(hr_check_domain(declared));
-    if (declared->max_weight < 0 || declared->max_weight > MAX_WEIGHT || declared->max_weight & (declared->max_weight - 1))
+    if (declared->max_weight < 0 || declared->max_weight > MAX_WEIGHT ||
+        declared->max_weight & (declared->max_weight - 1))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `max_weight` as a power of two, from 1 to %d.", MAX_WEIGHT);
     TRY(hr_check_uncut_names(declared));
     for (int axis = 0; axis < declared->mesh_axes && !declared->edge; axis++)
@@ -253,7 +255,8 @@ static int64_t head_bytes(const Fields *fields, const headrace_declaration *decl
 
 int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared) {
     int64_t bytes = head_bytes(fields, declared);
-    for (const Field *field = fields->list; field < fields->scalars; field++) bytes += round_up(field->bytes, ALIGNMENT);
+    for (const Field *field = fields->list; field < fields->scalars; field++)
+        bytes += round_up(field->bytes, ALIGNMENT);
     return bytes;
 }
 
