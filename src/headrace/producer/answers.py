@@ -24,7 +24,7 @@ PHASES = 64  # of `target_after`. Beyond so many, a few more steps are wanted th
 
 
 @dataclass(slots=True)
-class Answer:
+class StepAnswer:
     is_yes: bool
     keep_share: float | None = None  # None before the kind's first put, when its declaration may yet change
     gate: float = 1.0
@@ -36,22 +36,22 @@ class Answer:
 @dataclass
 class KindAnswers:
     unasked_at: int  # the last step at which windows may have begun that no answer knows of
-    by_step: dict[int, Answer] = field(default_factory=dict)  # the oldest first
+    by_step: dict[int, StepAnswer] = field(default_factory=dict)  # the oldest first
     passed_at: dict[int, int] = field(default_factory=dict)  # the last step to pass, by its phase
 
-    def standing(self, step: int, incarnation: int, ranks_step: int | None) -> Answer | None:
+    def standing(self, step: int, incarnation: int, ranks_step: int | None) -> StepAnswer | None:
         """The same question gets the same answer until the rank rewinds, or has put that step and left it."""
         answer = self.by_step.get(step)
         holds = answer and answer.incarnation == incarnation and (step == ranks_step or not answer.is_used)
         return answer if holds else None
 
-    def remember(self, step: int, answer: Answer) -> None:
+    def remember(self, step: int, answer: StepAnswer) -> None:
         self.by_step.pop(step, None)
         self.by_step[step] = answer
         if len(self.by_step) > REMEMBERED:
             del self.by_step[next(iter(self.by_step))]
 
-    def decide(self, step: int, cut: Cut | None, share: float, draw: Callable[[], float]) -> Answer:
+    def decide(self, step: int, cut: Cut | None, share: float, draw: Callable[[], float]) -> StepAnswer:
         if cut and cut.domain:
             gate, odds = 1.0, as_float32(min(1.0, MARGIN * anchors.gate(cut, share)))
         else:
@@ -65,9 +65,9 @@ class KindAnswers:
             )
             if passes:
                 self.passed_at[phase] = step
-        return Answer(passes or is_target, share, gate, passes)
+        return StepAnswer(passes or is_target, share, gate, passes)
 
-    def for_put(self, kind: str, step: int) -> Answer:
+    def for_put(self, kind: str, step: int) -> StepAnswer:
         if (answer := self.by_step.get(step)) is None:
             raise ValueError(
                 f"Ask `wants` about step {step} of the kind {kind!r} before its put, and at most "

@@ -10,7 +10,7 @@ import numpy as np
 from headrace.core.columns import Ragged, checksum
 from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.samples import MAX_COUNT
-from headrace.producer.answers import Answer
+from headrace.producer.answers import StepAnswer
 from headrace.producer.budget import Stopwatch, TimeBudget
 from headrace.producer.draws import Draws, KindDraws
 from headrace.producer.gather import Fields, read_in_time
@@ -28,7 +28,7 @@ MOST_INSPECTED = 1 << 16  # values of a list
 class Extras(NamedTuple):
     """What decides how much of a put is kept, beside the keep rate."""
 
-    answer: Answer | None = None  # to `wants`
+    answer: StepAnswer | None = None  # to `wants`
     weight: Any = None  # as it was given, if its kind has weights
 
 

@@ -21,7 +21,7 @@ from headrace.core.host import new_id
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
 from headrace.core.settings.config import MB, Config
 from headrace.core.stored.records import Reason
-from headrace.producer.answers import Answer
+from headrace.producer.answers import StepAnswer
 from headrace.producer.arguments import NO_EXTRAS, PLAIN, Arguments, Extras, box_of, checked_step
 from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
 from headrace.producer.chains import Chains
@@ -85,7 +85,7 @@ class Rank:
         if answer := answers.standing(step, self.incarnation, self.step):
             return answer.is_yes
         if self.writer.stopped:
-            answer = Answer(False, 0.0, passes=False)
+            answer = StepAnswer(False, 0.0, passes=False)
         elif known:
             cut, draw = self.kinds.declared.get(kind, UNDECLARED).cut, self._random.random
             if cut and cut.domain:
@@ -93,7 +93,7 @@ class Rank:
                 draw = partial(common_draw, self._config.run.seed, member, kind, step)
             answer = answers.decide(step, cut, min(1.0, self.writer.keep_rate * known.weight), draw)
         else:
-            answer, answers.unasked_at = Answer(True), step
+            answer, answers.unasked_at = StepAnswer(True), step
         answer.incarnation = self.incarnation
         answers.remember(step, answer)
         return answer.is_yes
@@ -183,7 +183,7 @@ class Rank:
         fields: Fields | Whole,
         box: int,
         began: float,
-        answer: Answer | None,
+        answer: StepAnswer | None,
         counts: Sequence[int],
     ) -> Put:
         """Adds a put to its step, and makes its draws: for the keep rate, and then for the kind's share."""
@@ -400,7 +400,7 @@ class Rank:
         return False
 
 
-def _keep_to(answer: Answer, put: Put) -> None:
+def _keep_to(answer: StepAnswer, put: Put) -> None:
     answer.incarnation, answer.is_used = put.id.incarnation, True
     if answer.keep_share is not None:
         put.keep_share, put.gate, put.is_stale = answer.keep_share, answer.gate, not answer.is_yes

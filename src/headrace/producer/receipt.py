@@ -1,12 +1,12 @@
 """A put while the rank decides about it, and what its caller is told afterwards."""
 
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from headrace.core.samples import PutId
+from headrace.core.samples import Permutation, PutId
 from headrace.core.stored.records import Reason
 from headrace.producer.chains import Chain
 from headrace.producer.draws import KindDraws
@@ -14,10 +14,15 @@ from headrace.producer.kinds import Known
 from headrace.producer.outline import Outline
 from headrace.ring.writer import PublishedEntry
 
-if TYPE_CHECKING:
-    from headrace.producer.rank import Rank
-
 RING_FULL = Reason.RING_FULL  # an enum is slow to look in
+
+
+class Issuer(Protocol):
+    """The rank, as its receipts need it."""
+
+    def draw(self, put: PutId) -> Permutation: ...
+    def is_staged(self, published: PublishedEntry) -> bool: ...
+    def is_counted(self, serial: int, samples: int) -> bool: ...
 
 
 class Receipt(Struct, gc=False, eq=False):
@@ -37,7 +42,7 @@ class Receipt(Struct, gc=False, eq=False):
     first: int
     offered: int
     kept: int
-    _owner: "Rank"
+    _owner: Issuer
     _wanted: int
     _cut: Reason
     _entry: PublishedEntry | None  # None if it got no slot, and is only counted
