@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "dd02cd3d194075f7",
+    9: "e66463e8e63242e9",
 }
 
 RECORDS = {
