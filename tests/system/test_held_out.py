@@ -90,7 +90,7 @@ def test_nothing_held_out_is_trained_on_through_a_rewind_a_pause_a_crash_and_a_r
         os.kill(paused, signal.SIGCONT)
         os.kill(run.pid("stager-1"), signal.SIGKILL)
         rig.see_training("trainer-0", "trainer-1")
-        for name in ("trainer-0", "trainer-1"):
+        for name in ("trainer-0", "trainer-1", "stager-0", "stager-1"):  # with the updates for a replay
             os.kill(run.pid(name), signal.SIGKILL)
         restores = until(
             lambda: [v.version for v in headrace.Ledger.open(rig.directory).versions()[1:] if v.loss is None]

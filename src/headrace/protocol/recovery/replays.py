@@ -21,8 +21,8 @@ class Replays:
 
     @property
     def _start(self) -> Snapshot | None:
+        """The checkpoint, as the latest version that has its state (I12)."""
         commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
-        # I12: a checkpoint is loaded only as a version that has its state.
         return Snapshot(commit.file, max(commit.file.number, restored_at), commit.state) if commit else None
 
     @property
@@ -32,9 +32,10 @@ class Replays:
 
     def has_updates(self, statuses: list[Status]) -> bool:
         """Whether one would save any version."""
+        if self._tried >= MOST_REPLAYS:  # I20: no replay is tried for ever
+            return False
         start = self._start
-        is_left = start is not None and any(has_update(each, start.version + 1) for each in statuses)
-        return is_left and self._tried < MOST_REPLAYS  # I18: no replay is tried for ever
+        return start is not None and any(has_update(each, start.version + 1) for each in statuses)
 
     def begin(self, statuses: list[Status]) -> Snapshot | None:
         """None if there can be none."""

@@ -174,7 +174,7 @@ class Restores:
         parts = [status.catch_up for status in statuses]
         return self._absences.is_patient and (
             any(each.lacks and each.catching_up for each in parts)
-            or any(not state for each in parts for _, state in each.behind)
+            or any(not state for each in parts for _, state in each.behind)  # I20: it has yet to answer
             or (any(each.blank for each in parts) and any(each.passes_on for each in parts))
         )
 
