@@ -113,7 +113,7 @@ def test_each_gets_exactly_its_versions_weights_whoever_is_paused_or_killed(tmp_
         os.kill(run.pid("stager-0"), signal.SIGKILL)
         crowd.moves_on()
         latest = first.version
-        for name in "trainer-0", "trainer-1", "trainer-2":
+        for name in "trainer-0", "trainer-1", "trainer-2", "stager-0", "stager-1":  # and so all updates
             os.kill(run.pid(name), signal.SIGKILL)
         restores = until(
             lambda: [v for v in headrace.Ledger.open(run.directory).versions()[latest:] if v.loss is None]

@@ -58,6 +58,8 @@ STREAMS = {  # with the megabytes for them
 
 
 class Session:
+    trainer = 1
+
     def __init__(self, want):
         self.supply, self.replica = Supply(Random(0), None), SimpleNamespace(state=0)
         self.supply.on_want(want, 0.0, 0.0, 0.0)

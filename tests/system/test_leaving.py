@@ -92,6 +92,7 @@ def test_close_without_a_stager_asks_the_ledger_whether_a_later_commit_has_its_v
             run.hold("stager-0")
             os.kill(run.pid("stager-0"), signal.SIGKILL)
             if is_undone:
+                os.kill(run.pid("stager-1"), signal.SIGKILL)  # or its updates would be replayed
                 second = join(node="stager-1")
             pool.submit(train, other, second, 3).result(PATIENCE_S)
             pool.submit(second.close).result(PATIENCE_S)

@@ -101,7 +101,7 @@ class Batcher:
         if is_alone and buffer.ready and len(draws) < LENGTH:
             draws += self._draw_others(size, fill, draws)  # or those that wait would shorten every batch
         draws = self._keep_apart(
-            self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws, session.trainer
+            self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws, session
         )
         if buffer.strikes.has_suspects:
             draws = keep_tainted_apart(buffer, draws)
@@ -139,7 +139,8 @@ class Batcher:
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest + waiting]
         buffer.give_back(self._carried)
-        buffer.fatal_puts.note_served(batch, session.trainer)
+        if buffer.fatal_puts.has_cases:
+            buffer.fatal_puts.note_served(batch, session.trainer)
         return batch, nbytes
 
     def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
@@ -244,7 +245,7 @@ class Batcher:
             waiting.passed_over += 1
         return [draws[at] for at in sorted(range(len(draws)), key=lambda at: at not in pair)]
 
-    def _keep_apart(self, draws: list[Draw], trainer: int) -> list[Draw]:
+    def _keep_apart(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
         """Leaves one of the samples that may have killed trainers, and draws others for the rest.
 
         It leaves nothing if there are no others, and no trial is due (fatal_puts.py).
@@ -261,7 +262,7 @@ class Batcher:
 
         def turn(draw: Draw) -> tuple[bool, int, int]:
             _, _, died = next(deaths.counts(draw.block.deaths, draw.lo, draw.hi))
-            return *puts.turn(draw.block.span.put, trainer), died
+            return *puts.turn(draw.block.span.put, session.trainer), died
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment

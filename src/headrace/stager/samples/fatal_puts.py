@@ -47,6 +47,10 @@ class FatalPuts:
         self._cases: dict[PutId, _Case] = {}
         self.named: dict[PutId, None] = {}  # those of which samples were dropped for deaths, the latest last
 
+    @property
+    def has_cases(self) -> bool:
+        return bool(self._cases)
+
     def is_suspect(self, put: PutId) -> bool:
         return bool(self._cases) and put in self._cases and self._cases[put].is_suspect
 
