@@ -58,7 +58,8 @@ def test_sizes_that_are_set_stand_whatever_the_node_has():
         staging=StagingSettings(unseen_mb=8192, reservoir_mb=3, held_out_mb=2),
         training=TrainingSettings(update_log_mb=40),
     )
-    assert divide_trainer_node(config, GB, Models(4 * MB, 12 * MB, 1)) == (8 * GB, 3 * MB, 2 * MB, 10, 16, "")
+    budget = divide_trainer_node(config, GB, Models(4 * MB, 12 * MB, 1))
+    assert budget == (8 * GB, 3 * MB, 2 * MB, 10, 16, "", 9)
     assert ring_bytes(config, GB, 8) == 4 * GB
 
 

@@ -14,7 +14,7 @@ import pytest
 from headrace.storage.etcd import process
 from headrace.storage.etcd.client import AdminClient, NoAnswer
 from headrace.storage.etcd.process import MAX_LOG_BYTES, WAIT_FOR_ALL_S
-from headrace.storage.etcd.recovery import StartupState, starters
+from headrace.storage.etcd.recovery import StartupState, could_start_without, starters
 from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import client_addresses, data_directory, peer_addresses
 from headrace.storage.etcd.wal import LogPosition, read_log
@@ -240,6 +240,13 @@ def test_the_logs_end_is_read_from_its_files(new_cluster):
     after = read_log(data_directory(cluster.run, 0))
     assert (after.term, after.member_id) == (2, member_id)
     assert 200 <= after.last_index - before.last_index < 205
+
+
+def test_go_on_is_advised_only_where_it_would_be_accepted():
+    first, second = (StartupState(False, LogPosition(2, 9, member_id=member), True) for member in (1, 2))
+    replacement = StartupState(False, None, False)  # which has yet to vote
+    assert could_start_without({2}, {0: first, 1: second}, 3)
+    assert not could_start_without({2}, {0: first, 1: replacement}, 3)
 
 
 def test_those_running_and_then_the_longest_logs_start():

@@ -23,6 +23,7 @@ from headrace.client import client
 from headrace.core.columns import checksum
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
+from headrace.core.messages.keepers import Replacement
 from headrace.core.monitoring.metrics import MetricsHistory
 from headrace.core.settings.config import Config
 from headrace.core.settings.run import NO_LOCKS_FILE, Run, create_secret, locked
@@ -45,6 +46,7 @@ from headrace.storage.etcd.move import moving_mark
 from headrace.storage.identity import note_high_water, unused_mark
 from headrace.trainer.state.replica import TorchReplica
 from headrace.transport.host import RealHost
+from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.keepers import Replies
 from headrace.watch.overview import Watcher
 from tests.ledger.book import FEEDER, SEED, Book, span
@@ -279,6 +281,16 @@ def test_a_backup_is_read_only_on_request_beside_a_note_of_later_commits(run, cl
     assert "later commits are missing" in command("export", run.directory, "--at-hand")
     seen = headrace.overview(run.directory)
     assert "got further" in seen["verdict"]["sentence"] and not seen["succeeded"]
+
+
+def test_a_replaced_keepers_directory_is_refused_as_that(run):
+    Book().update(span(0, 2)).commit(weights=saved_weights(1)).store(run.keeper_directory(0))
+    identity.record_identity(run, 0)
+    addresses = keeper_addresses(run)
+    addresses.learn([Replacement(1, 0, run.config.run.keepers[0], "127.0.0.1:1")])
+    addresses.write_note()
+    with pytest.raises(HeadraceError, match="Keeper 0 has been replaced"):
+        command("export", run.directory)
 
 
 def test_copies_that_a_move_left_behind_do_not_vouch_for_a_keeper_that_dropped_out(run):

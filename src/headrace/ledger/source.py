@@ -46,6 +46,7 @@ from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back
 from headrace.storage.identity import (
     check_directories,
     check_formats,
+    is_a_predecessors,
     is_from_before_a_move,
     is_superseded,
     marks_in_sight,
@@ -194,6 +195,7 @@ class Source:
             if unused_mark(run, index).exists() or is_from_before_a_move(run, index)
         }
         self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
+        self._replaced = sorted(unused) if all(is_a_predecessors(run, index) for index in unused) else []
         outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()
         went_back = rolled_back(run) & on_disk.keys() if on_disk else set()
         outdated |= went_back
@@ -260,6 +262,8 @@ class Source:
         """Why there may be later records than these."""
         if self.is_superseded:
             return [f"{SUPERSEDED}, so later commits are missing."]
+        if self._is_unused and self._replaced:
+            return [f"Keeper {self._replaced[0]} has been replaced since. The other keepers have more."]
         if self._is_unused:
             return [
                 "No keeper has run here since `headrace move`. If the run went on elsewhere, there is more."

@@ -75,7 +75,7 @@ def check_identity(run: Run, index: int) -> None:
 
 
 def check_not_replaced(run: Run, index: int) -> None:
-    if _is_a_predecessors(run, index):
+    if is_a_predecessors(run, index):
         raise HeadraceError(was_replaced(run, index))
 
 
@@ -100,7 +100,7 @@ def has_voted(run: Run, index: int, address: str) -> bool:
     return state.log is not None and not state.learner
 
 
-def _is_a_predecessors(run: Run, index: int) -> bool:
+def is_a_predecessors(run: Run, index: int) -> bool:
     return keeper_addresses(run).is_retired(recorded_address(run, index))
 
 
@@ -176,7 +176,7 @@ def has_other_keepers(run: Run, index: int) -> bool:
 
 def is_from_before_a_move(run: Run, index: int) -> bool:
     """With no move, a port may have been edited only to read the run. Earlier releases noted no move."""
-    if _is_a_predecessors(run, index):
+    if is_a_predecessors(run, index):
         return True
     if run.config.run.was_moved:
         return has_other_keepers(run, index)

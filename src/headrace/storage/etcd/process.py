@@ -42,6 +42,7 @@ from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.recovery import (
     StartupState,
     awaited,
+    could_start_without,
     lacking,
     learner_mark,
     starters,
@@ -629,7 +630,7 @@ class EtcdSupervisor:
             )
             if lacks := lacking(present):
                 self.waiting = f"Waiting for keepers {sorted(absent)}. {lacks}: {WITHOUT_A_COMMIT}"
-            elif 2 * len(present) > self._members:
+            elif could_start_without(absent, present, self._members):
                 self.waiting += (
                     " They may know of later commits than the others do. Only if they are gone for good, "
                     f"run {go_on} {','.join(map(str, sorted(absent)))}`."

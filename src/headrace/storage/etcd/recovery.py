@@ -105,6 +105,12 @@ def starters(present: dict[int, StartupState], members: int, *, bare: bool = Tru
     return chosen
 
 
+def could_start_without(gone: set[int], present: dict[int, StartupState], members: int) -> bool:
+    """Whether it would help to be told that these are gone for good."""
+    told = {index: msgspec.structs.replace(state, gone=frozenset(gone)) for index, state in present.items()}
+    return bool(starters(told, members))
+
+
 def _usable_logs(present: dict[int, StartupState], majority: int, all_heard: bool) -> dict[int, LogPosition]:
     """One for each member id. Those that etcd rejected count only if there is nothing else to try."""
     by_member = {
