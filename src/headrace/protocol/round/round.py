@@ -173,19 +173,15 @@ class Round:
 
     def _take(self, offer: RowOffer, survey: Surveyed) -> RowOffer:
         """What can count of it."""
+        if offer.version != self.base or not offer.stagers:
+            return offer
         members = survey.members
-        if (
-            offer.version != self.base
-            or not offer.stagers
-            or (
-                offer.state
-                == survey.state  # I3: an offer is not taken whole if any of it is from other weights
-                and all(
-                    map(members.__contains__, offer.stagers.values())
-                )  # I4: nor if it has a dead stager's
-                and self._void.keys().isdisjoint(offer.sealed.trainers)  # I5: nor if a gradient may be void
-            )
-        ):
+        is_whole = (
+            offer.state == survey.state  # I3: an offer with other weights in it is not taken whole
+            and all(map(members.__contains__, offer.stagers.values()))  # I4: nor one with a dead stager
+            and self._void.keys().isdisjoint(offer.sealed.trainers)  # I5: nor if a gradient may be void
+        )
+        if is_whole:
             return offer
         counting = [announced.id for announced in offer.open.values() if announced.state == survey.state]
         for partial in offer.sealed.partials:
