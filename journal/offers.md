@@ -20,7 +20,34 @@ They are folded into the books after the rows are told, by this leader or the ne
 
 So segments and the ledger's fold are unchanged. Only the value that etcd has for a version is new, and one from an earlier release still opens.
 
-MEASURED
+## What it gains
+
+`patches/offers-probe.patch` (with `git apply -p0`) times the leader of `tail`'s puppets from inside. These are medians over 20 s at 2,048 stagers and 8,192 feeders, on 32 cores, each from one run.
+
+| ms | [Before](leaders-order.md#what-each-gains) | Offers and rosters |
+|---|---|---|
+| From the last seal to the close | 33 | 27 |
+| To the proposal | 6.0 | 2.4 |
+| Encoding and sending the swap | 4.0 | 1.7 |
+| etcd | 16 | 8.7 |
+| Telling the rows | 7.1 | 6.9 |
+| **The tail** | **72** | **52** |
+| Reports for a version | | 296 |
+| The thread, over its worst five seconds | 0.69 | 0.59 |
+
+The second step was to send fewer reports. Word of a result now waits until its row is sealed, and shares that report. Its holder's status no longer goes unpacked.
+Statuses with news only of sums, and event batches, wait up to a heartbeat for a report that is going anyway.
+
+**The targets at 2,048 have not been shown.** The frozen `tail` ran once, before the wait of event batches was mended (see below). That machine was not quiet: its cores waited 80 s in all for their host.
+
+| | 8 | 512 | 2,048 |
+|---|---|---|---|
+| The tail, ms | 14.1 | 25.3 | 59.5 |
+| Over that at 8 (targets 2.5; 3) | | 1.79 | **4.22** |
+| The busiest thread (0.5) | 0.21 | 0.48 | **0.67** |
+| A takeover, s (1.2; 1.5) | 0.43 | 0.75 | 1.31 |
+
+`step` at 1 M ran three times in turn with the code before. Its median version took 76.9, 91.8 and 75.5 ms, against 81.5, 79.7 and 89.6. The slowest of each met the host's load.
 
 ## The forks on the grid's size
 
@@ -37,6 +64,7 @@ A relay also still tells of two results among 12 rows or fewer, and of one among
 
 - That the passes over members were the tail. With them gone, the leader still took 49 ms to read 124 reports. Decoding one takes 23 µs when warm, but between system calls each cost 0.4 ms. The number of messages mattered more than their size.
 - That word of a result should go at once. Nothing can be decided before the row is sealed, so it only stood in the way of the seals.
+- That half a heartbeat was a good wait for event batches. At 2,048 they then came, 64 reports of them, just as the rows were sealed, and took back what the second step had gained.
 
 ## Found on the way
 
