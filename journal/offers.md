@@ -49,6 +49,26 @@ Statuses with news only of sums, and event batches, wait up to a heartbeat for a
 
 `step` at 1 M ran three times in turn with the code before. Its median version took 76.9, 91.8 and 75.5 ms, against 81.5, 79.7 and 89.6. The slowest of each met the host's load.
 
+## What stands in the way
+
+The target leaves about 40 ms at 2,048. In the first step's run, etcd and telling took 16, the proposal and the swap 4, and reading the rows' reports the rest.
+A timeline on five busy cores shows one report a row at the seal, as meant. Each still has 21 KB, of which 15 are packed statuses, and takes three reads.
+The next thing to try is a seal without them. The judging of slow nodes would then have to wait for their statuses, after the decision.
+
+The leader's thread, in ms a second, from a profile of the first step (583 in all):
+
+| | |
+|---|---|
+| Feeders' reports: decoding, filing, metrics and steering | about 140 |
+| Statuses: unpacking, hearing and judging | about 100 |
+| Assignments, with the first word of a version | 70 |
+| Surveys | 50 |
+| Segments, of which packing the log state is 20 | 35 |
+| Taking offers | 25 |
+
+Offers touch only the fourth and the last. For the rest, feeders' relays would have to add their reports up as rows' relays now do, and judge their own rows' transits.
+Since that profile, a heartbeat no longer unpacks statuses that were read a moment before, and a run that files receipts ahead files no further segment by the clock. Neither was timed by itself.
+
 ## The forks on the grid's size
 
 These are gone: whether relays pack their rows, how long a reading of the statuses stands, whether news waits for more, whether a replaced timer or a published segment causes a survey, how long a choice of relays stands, the wait for a new leader's calls, and the pace of admissions.
