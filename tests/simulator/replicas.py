@@ -27,7 +27,10 @@ def check_swap(truth: Truth, old: CommitPointer, alive: dict[str, TrainingLoop],
 def _check_main(main: int, alive: dict[str, TrainingLoop]) -> None:
     """One that has left keeps its lease for good. Any other's has ended before the role moves."""
     for name, loop in alive.items():
-        is_linked = loop.id == main and loop._link is not None and loop._link.peer.process.alive
+        if loop.id != main or loop._link is None:
+            continue
+        stager = getattr(loop._link.peer, "process", None)  # there is none while the call is on its way
+        is_linked = stager is None or stager.alive
         if is_linked and loop._process.now() < loop.driver.lease_until < math.inf:
             raise Broken("G13", f"{name} was replaced as the main trainer while it held its lease")
 
