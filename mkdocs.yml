@@ -14,6 +14,7 @@ nav:
           - C, C++ and Fortran: guides/c-and-fortran.md
           - ADIOS2 and openPMD: guides/adios2-and-openpmd.md
           - Ensembles: guides/ensembles.md
+          - Rehearsing from files: guides/rehearsing.md
       - Training:
           - Lightning and Accelerate: guides/frameworks.md
           - Metrics, schedules, resuming: guides/habits.md
@@ -29,6 +30,7 @@ nav:
           - Runs of several jobs: guides/long-runs.md
           - Watching a run: watching.md
           - When training goes wrong: guides/recovery.md
+          - Forgetting bad steps: guides/forgetting.md
           - Ending, and the results: guides/results.md
           - Troubleshooting: troubleshooting.md
       - Examples with real physics: guides/examples.md

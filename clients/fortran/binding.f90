@@ -50,6 +50,12 @@ module headrace_binding
             integer(c_int64_t), value :: bytes
         end function
 
+        integer(c_int) function c_forget(out, first, last) bind(c, name="headrace_forget")
+            import :: c_int, c_int64_t, c_ptr
+            type(c_ptr), value :: out
+            integer(c_int64_t), value :: first, last
+        end function
+
         integer(c_int) function c_declare(out, kind, declaration) bind(c, name="headrace_declare")
             import :: c_char, c_declaration, c_int, c_ptr
             type(c_ptr), value :: out

@@ -25,7 +25,7 @@ module headrace
         character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
-        procedure :: reserve, staged, free
+        procedure :: reserve, forget, staged, free
         ! Generic, because gfortran then refuses to compile a call with an assumed-size array.
         ! At run time, `a(0:*)` cannot be told from an empty one.
         procedure, private :: put_fields
@@ -81,6 +81,15 @@ contains
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         call report(self, c_reserve(self%handle, wide(bytes)), stat, errmsg)
+    end subroutine
+
+    !> Takes what this rank has put at these steps so far out of the run.
+    subroutine forget(self, first, last, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: first, last
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        call report(self, c_forget(self%handle, wide(first), wide(last)), stat, errmsg)
     end subroutine
 
     subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &

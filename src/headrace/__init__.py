@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from headrace.client.client import status, stop
+    from headrace.client.forget import forget
     from headrace.client.retrain import retrain
     from headrace.core.columns import Ragged
     from headrace.core.errors import HeadraceError
@@ -42,6 +43,7 @@ __all__ = [
     "SavedSamples",
     "Trainer",
     "follow",
+    "forget",
     "overview",
     "retrain",
     "status",
@@ -66,6 +68,7 @@ _HOMES = {
     "SavedSamples": "trainer.saved_samples",
     "Trainer": "trainer.loop.trainer",
     "follow": "follower.follower",
+    "forget": "client.forget",
     "overview": "watch.overview",
     "retrain": "client.retrain",
     "status": "client.client",

@@ -52,6 +52,8 @@ class Checks:
     def violations(self) -> list[Broken]:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
         checkers |= {"Held out": self.held_out, "Reuse": self.reuse, "Live counts": self.live_counts}
+        if self._truth.forgetter:
+            checkers["Forgetting"] = self._truth.forgetter.violations
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
         complaints = [*self.ledger.audit(), *self.ledger.unproven()]  # no rank is frozen within a call
         return found + [Broken("Audit", str(each)) for each in complaints[:3]]
@@ -170,6 +172,8 @@ class Checks:
         if reason == "run_ended" and self._site.scenario.ending != "amid_faults":
             # With trainers at work, whatever was kept before the stop is drained.
             return put.phase is not Phase.RUNNING
+        if reason == "forgotten":
+            return bool(self._truth.forgetter) and self._truth.forgetter.was_named(put_id)
         if reason == "fatal":
             permutation, takers = Permutation(self._config.run.seed, put_id), self._truth.takers[put_id]
             return all(

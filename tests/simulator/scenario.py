@@ -51,6 +51,7 @@ CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save a
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
 SPANNING = range(9_000_000, 9_100_000)  # as seeds of pairs or windows, with a kind that spans ranks
+FORGETTING = range(9_600_000, 9_700_000)  # steps are forgotten amid the faults: see forgetting.py
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
 
 
@@ -138,6 +139,10 @@ def draw(seed: int) -> Scenario:
     if seed in SPANNING:
         like = draw(seed - SPANNING.start + (WINDOWS_FROM if seed % 3 == 1 else CUTTING_FROM))
         return dataclasses.replace(like, spans=True)
+    if seed in FORGETTING:
+        firsts = CARRYING.start, CARRYING.start, WINDOWS_FROM, CUTTING_FROM, SPANNING.start
+        like = draw(seed - FORGETTING.start + firsts[seed % len(firsts)])
+        return dataclasses.replace(like, calm=False) if like.calm else like
     random = Random(f"scenario {seed}")
     pick = random.choice
     calm = seed % CALM_EVERY == 0

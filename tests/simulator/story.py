@@ -17,10 +17,11 @@ from headrace.protocol.invariants import InvariantViolation
 from tests.simulator.busy import BusySpell
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
+from tests.simulator.forgetting import Forgetter
 from tests.simulator.network import End
 from tests.simulator.phases import watch_phases
 from tests.simulator.retraining import retrain_now_and_then
-from tests.simulator.scenario import BUSY, CARRYING, RETRAINED, Scenario, draw
+from tests.simulator.scenario import BUSY, CARRYING, FORGETTING, RETRAINED, Scenario, draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
@@ -49,6 +50,8 @@ def simulate(
     world.say(str(scenario))
     site = Site(world, scenario, check_invariants)
     faults = Faults(site, seed)
+    if seed in FORGETTING:
+        site.truth.forgetter = Forgetter(site, seed)
     if seed in CARRYING and not scenario.calm:
         site.saved.be_faulty()
 
@@ -106,7 +109,9 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
         world.after(
             scenario.faults_s * world.random.uniform(0.2, 0.8), lambda: setattr(site, "stopping", True)
         )
-    if result.seed in RETRAINED:
+    if truth.forgetter:
+        truth.forgetter.play(scenario.faults_s)
+    if result.seed in RETRAINED or (truth.forgetter and result.seed % 3 == 0):
         retrain_now_and_then(site, result.seed, scenario.faults_s)
     world.run(scenario.faults_s)
     world.say("HEAL")

@@ -58,6 +58,7 @@ class Truth:
         self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
         self.notes: defaultdict[str, list[Started]] = defaultdict(list)  # that ranks left, by machine
         self.longest_block_s = 0.0
+        self.forgetter = None  # see forgetting.py
         self.spoilt_at = 0.0  # when a batch was last skipped or not finite, as a fault had ordered
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number

@@ -142,6 +142,10 @@ int64_t headrace_incarnation(const headrace *out);
 /* Optional: make room for this much, up to the ring's limit, and fault it in. A GB may take a second. */
 headrace_status headrace_reserve(headrace *out, int64_t bytes);
 
+/* Takes what this rank has put at these steps so far out of the run, as after a blow-up. Call it on every rank.
+ * Earlier starts' puts go too, and what is put later stays. It waits for nobody. */
+headrace_status headrace_forget(headrace *out, int64_t first, int64_t last);
+
 /* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default".
  * If a kind's first declaration fails, so do its puts, until one succeeds. */
 headrace_status headrace_declare(headrace *out, const char *kind, const headrace_declaration *declaration);

@@ -339,6 +339,21 @@ headrace_status headrace_declare(headrace *out, const char *name, const headrace
     return status;
 }
 
+headrace_status headrace_forget(headrace *out, int64_t first, int64_t last) {
+    TRY(check_alone(out));
+    if (first < 0 || first > last)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give steps from 0 on, the first before the last, not %ld and %ld.",
+                       first, last);
+    headrace *interrupted = called;
+    called = out;
+    hr_start(&out->rank.stopwatch);
+    headrace_status status = hr_forget_steps(&out->rank.writer, first, last, out->rank.step);
+    hr_ring_doorbell(&out->handover);
+    spend(&out->rank);
+    called = interrupted;
+    return status;
+}
+
 headrace_status hr_revise_attributes(headrace *out, const char *name, const char *attributes) {
     Kind *kind;
     TRY(check_open(out));
@@ -452,6 +467,10 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     called = out;
     double began = hr_start(&out->rank.stopwatch), give_up_at = began + hr_left_s(out) - 2 * RETRY_S;
     Header *header = &out->rank.writer.ring->header;
+    if (out->rank.writer.forgets && !hr_is_in_handler) {
+        hr_reclaim(&out->rank.writer);
+        hr_catch_up(&out->rank.writer, false);
+    }
     out->last_serial = load(&header->published);
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);

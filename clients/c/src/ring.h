@@ -12,7 +12,7 @@
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
 enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 118 };
 enum { MOST_ATTACHED = 7, MARKS_BYTES = 16 * 8 * SLOTS };
-typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
+typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY, FORGET_ENTRY = 6 } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
 
 typedef _Atomic int64_t Word;
@@ -78,3 +78,7 @@ typedef struct {
 typedef struct {
     int64_t incarnation, first_step, last_step, samples, id_kinds;
 } TallyEntry;
+
+typedef struct {
+    int64_t incarnation, first, last, step;
+} ForgetEntry;

@@ -83,6 +83,13 @@ static TallyEntry pop_unopened(Writer *writer) {
     return first.tally;
 }
 
+static ForgetEntry pop_forget(Writer *writer) {
+    Forget first = *writer->forgets;
+    free(writer->forgets);
+    writer->forgets = first.next;
+    return first.entry;
+}
+
 headrace_status hr_start_writer(Writer *writer, char *memory, int64_t bytes, int64_t rank) {
     writer->ring = (Ring *)(void *)memory;
     writer->most_bytes = writer->data_bytes = bytes - (int64_t)offsetof(Ring, data);
@@ -99,15 +106,17 @@ headrace_status hr_start_writer(Writer *writer, char *memory, int64_t bytes, int
 
 void hr_free_writer(Writer *writer) {
     while (writer->unopened) pop_unopened(writer);
+    while (writer->forgets) pop_forget(writer);
 }
 
 headrace_status hr_new_incarnation(Writer *writer) {
-    uint64_t random;
-    if (getentropy(&random, sizeof random))
+    uint64_t random = 0;
+    if (!writer->incarnation && getentropy(&random, sizeof random))
         return hr_fail(HEADRACE_NO_RESOURCES, "Cannot draw a random number (%m): allow the getrandom call.");
     Unopened *added = calloc(1, sizeof *added);
     if (!added) return hr_no_memory();
-    writer->incarnation = added->tally.incarnation = (int64_t)(random >> 2) + 1;
+    /* After a rewind it is the next number, so that a ForgetEntry speaks for the earlier ones too. */
+    added->tally.incarnation = writer->incarnation += (int64_t)(random >> 2) + 1;
     *(writer->unopened ? &writer->last_unopened->next : &writer->unopened) = added;
     writer->last_unopened = added;
     show_unopened(writer, load(&writer->ring->header.unopened_end));
@@ -192,9 +201,24 @@ bool hr_catch_up(Writer *writer, bool wants_slot) {
         if (!writer->unopened) store(&header->unopened_end, 0);
         store(&header->unopened_first, writer->unopened ? load(&header->unopened_first) + 1 : 0);
     }
+    while (writer->forgets && !writer->unopened && slots_left(writer) >= 2) {
+        publish_tally(writer);
+        ForgetEntry entry = pop_forget(writer);
+        publish(writer, FORGET_ENTRY, &entry, sizeof entry, NO_SLOT);
+    }
     if (writer->unopened || !wants_slot || hr_slots_for_puts(writer) < 2) return false;
     publish_tally(writer);
     return true;
+}
+
+headrace_status hr_forget_steps(Writer *writer, int64_t first, int64_t last, int64_t step) {
+    Forget *added = malloc(sizeof *added);
+    if (!added) return hr_no_memory();
+    *added = (Forget){writer->forgets, {writer->incarnation, first, last, step}};
+    writer->forgets = added;
+    hr_reclaim(writer);
+    hr_catch_up(writer, false);
+    return HEADRACE_OK;
 }
 
 void hr_tally(Writer *writer, int64_t step, int64_t samples, int64_t id_kinds) {

@@ -24,6 +24,12 @@ typedef struct Unopened {
     TallyEntry tally;
 } Unopened;
 
+/* A call of headrace_forget that has found no slot yet. */
+typedef struct Forget {
+    struct Forget *next;
+    ForgetEntry entry;
+} Forget;
+
 /* How far the header's tally had come: the serial that it will have, and its samples. */
 typedef struct {
     int64_t serial, samples;
@@ -37,6 +43,7 @@ typedef struct {
     TallyMark tallied, counted; /* by the last put with no slot; the most that the ledger was seen to have */
     bool was_taken;             /* by any feeder */
     Unopened *unopened, *last_unopened;
+    Forget *forgets;
     Extents extents;
     int slots_used, free_count, live_count;
     int free_slots[SLOTS], live[SLOTS];
@@ -63,6 +70,9 @@ void hr_reclaim(Writer *writer);
 
 /* Publishes the tally and new incarnations, if there is room. Returns whether a put may follow. */
 bool hr_catch_up(Writer *writer, bool wants_slot);
+
+/* It may take a spare slot. If there is none, it waits for hr_catch_up. */
+headrace_status hr_forget_steps(Writer *writer, int64_t first, int64_t last, int64_t step);
 
 int hr_slots_for_puts(const Writer *writer);
 

@@ -1,7 +1,9 @@
 """`headrace bridge` as a process: checks the version of ADIOS2, works out its rank, and runs the bridge."""
 
+import glob
 import logging
 import os
+import re
 import signal
 import sys
 from pathlib import Path
@@ -21,6 +23,7 @@ log = logging.getLogger(__name__)
 
 RANKS_VARIABLES = ("HEADRACE_RANKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
 RANK_MARK = "{rank}"
+SAVED_SUFFIXES = (".h5", ".hdf5", ".hdf", ".nc", ".bp", ".bp4", ".bp5", ".npy", ".npz", ".json")
 OLDEST_ADIOS, NEXT_MAJOR = (2, 12), (3,)
 
 
@@ -34,6 +37,8 @@ def run_bridge(
     command: str | None,
 ) -> None:
     """Run a bridge until the writer has closed the stream. `command` starts that writer."""
+    if command is None:  # a writer that it starts is about to open a stream, whatever lies there
+        _refuse_saved_file(stream, file)
     settings = BridgeSettings.load(file)
     _check_adios()
     from headrace.bridge.bridge import Bridge
@@ -128,6 +133,17 @@ def run_bridge(
         if command is None:
             log.warning("Nobody knows whether the writer ended well: have the bridge start it, by --writer.")
             out._end("unknown")
+
+
+def _refuse_saved_file(stream: str, file: Path) -> None:
+    """A stream's name may end in .bp too, so only the disk tells. Its contact file ends in .sst."""
+    pattern = re.sub(r"%(0\d+)?T|\{rank\}", "*", glob.escape(stream))
+    saved = [name for name in glob.glob(pattern) if Path(name).is_file() or Path(name, "md.idx").exists()]
+    if any(Path(name).suffix.lower() in SAVED_SUFFIXES for name in saved) and not glob.glob(f"{pattern}.sst"):
+        raise HeadraceError(
+            f"{stream} is a saved file, and a bridge reads only a live SST stream: use `headrace replay "
+            f"{stream} --declare {file}`. If a stream is to have that name, move the file away."
+        )
 
 
 def _share(rank: int, given: int | None, per_member: int) -> RowShare:

@@ -1,6 +1,7 @@
 """Follows a run in the terminal: a view that updates in place or, in a log, a line now and then."""
 
 import math
+import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from rich.console import Console
 from rich.live import Live
 
+from headrace.client.client import stop
 from headrace.core.messages import Ask
 from headrace.launch.local import NO_KEEPER_S, LocalRun, no_keeper
 from headrace.launch.supervisor import FirstFailure
@@ -67,6 +69,21 @@ def follow_to_mistake(run: LocalRun, console: Console) -> tuple[str, FirstFailur
     for seen in follow(run, console, give_up):
         note(seen["samples"]["used"])
     return mistake
+
+
+def follow_debugging(run: LocalRun) -> tuple[str, FirstFailure] | None:
+    """Prints nothing, as the terminal is a trainer's. Once that has exited, the run is stopped."""
+
+    def is_over() -> bool:
+        return "trainer-0" in run.exit_codes()
+
+    with open(os.devnull, "w") as nowhere:
+        for _ in follow(run, Console(file=nowhere), is_over):
+            pass
+    if not run.closed and run.status()["phase"] in ("running", "draining"):
+        stop(run.directory, patience_s=1)
+    run.wait()
+    return None
 
 
 def watch(watcher: Watcher, console: Console) -> None:

@@ -1,7 +1,9 @@
 """The `headrace` command. Each verb imports what it needs when it runs, so that roles start fast."""
 
 import contextlib
+import dataclasses
 import io
+import os
 import resource
 import shlex
 import signal
@@ -15,12 +17,15 @@ from typer import Argument, Option
 
 import headrace
 from headrace.cli import recovery, tables
+from headrace.cli.forget import forget
+from headrace.cli.replay import replay
 from headrace.cli.signals import exit_on
 from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.privacy import make_private
 from headrace.core.settings.run import Run
 from headrace.launch.slurm.verbs import SlurmCommand, slurm, slurm_node, write_script
+from headrace.launch.terminal import DEBUG_VARIABLE
 
 if TYPE_CHECKING:
     from rich.console import Console
@@ -167,12 +172,15 @@ def run(
         Path | None, Option(metavar="FIRST_DIR", help="Train on that run's simulation, as a run of its own.")
     ] = None,
     quiet: Annotated[bool, Option("--quiet", help="Leave what the programs print in their logs.")] = False,
+    debug: Annotated[
+        bool, Option("--debug", help="Give trainer-0 the terminal, for breakpoint(), and wait for it.")
+    ] = False,
 ) -> None:
     """Run everything on this machine. In a directory that has a run already, resume it.
 
     Exits with 0 only if the simulation ended normally or was stopped on request, and a gradient was applied.
     """
-    from headrace.cli.follow import follow_to_mistake
+    from headrace.cli.follow import follow_debugging, follow_to_mistake
     from headrace.cli.output import ProgramOutput, Unfailing
     from headrace.watch.overview import Watcher
     from headrace.watch.terminal import render
@@ -193,14 +201,15 @@ def run(
             members=members,
             at_once=at_once,
             attach=attach,
+            debug=debug,
         )
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
     exit_on(signal.SIGTERM)
     Unfailing.replace_streams()
     console = _console()
-    with contextlib.nullcontext() if quiet else ProgramOutput(run_dir, console), local:
-        mistake = follow_to_mistake(local, console)
+    with contextlib.nullcontext() if quiet or debug else ProgramOutput(run_dir, console), local:
+        mistake = follow_debugging(local) if debug else follow_to_mistake(local, console)
     if mistake:
         name, failure = mistake
         last_words = "\n".join(failure.last_words.splitlines()[-40:])
@@ -215,6 +224,7 @@ def run(
         raise typer.Exit(1)
 
 
+app.command()(replay)
 app.command(cls=SlurmCommand)(slurm)
 app.command(hidden=True)(slurm_node)
 
@@ -441,6 +451,7 @@ def export(
 
 app.command()(recovery.checkpoints)
 app.command()(recovery.retrain)
+app.command()(forget)
 
 
 @app.command()
@@ -506,11 +517,15 @@ def keeper(
     ] = None,
 ) -> None:
     """Decide versions, and keep the ledger and checkpoints."""
+    from headrace.core.stored.forget_notes import read_notes
     from headrace.keeper.service import run_keeper
 
     run = _open_to_serve(run_dir)
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
+    if os.environ.get(DEBUG_VARIABLE):
+        run = _with_endless_patience(run)
+    read_notes(run.directory)  # a damaged one is refused now, and not once the keeper leads
     _allow_descriptors()
     run_keeper(run, index, resume, hold, replace_at)
 
@@ -622,6 +637,13 @@ def _open_to_serve(run_dir: Path) -> Run:
     run = Run.open(run_dir)
     make_private(run.directory)
     return run
+
+
+def _with_endless_patience(run: Run) -> Run:
+    from msgspec.structs import replace
+
+    training = replace(run.config.training, wait_for_trainer_s=1e9)
+    return dataclasses.replace(run, config=replace(run.config, training=training))
 
 
 def _console() -> "Console":

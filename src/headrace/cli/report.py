@@ -11,7 +11,7 @@ from rich.table import Column, Table
 
 import headrace
 from headrace.core.errors import HeadraceError
-from headrace.core.stored.eras import describe_forgotten, describe_scored
+from headrace.core.stored.eras import describe_forgotten, describe_scored, describe_steps
 from headrace.core.stored.redundancy import describe_copies
 from headrace.ledger.fates import ANY_RANK
 
@@ -121,6 +121,8 @@ def _tell_of_the_past(ledger: "headrace.Ledger", status: Mapping[str, Any], cons
     for last in [score for score in ledger.held_out_losses() if score.survives and score.steps][-1:]:
         scored = describe_scored(last.samples, last.steps)
         console.print(f"The last held-out loss is {last.loss:.4g}, on {scored}.")
+    if steps := status.get("forgotten_steps"):
+        console.print(f"Steps {describe_steps(steps)} were forgotten on request.")
     for phrase in describe_forgotten(status):
         console.print(f"Forgotten: {phrase}.", style="yellow")
     for sentence in (*status.get("carry_over_errors", ()), *status.get("box_errors", ())):

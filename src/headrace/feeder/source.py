@@ -15,6 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.samples import Holdout, Permutation, PutId, Span
 from headrace.core.settings.config import Config
 from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import (
     Doubted,
     Dropped,
@@ -48,6 +49,7 @@ from headrace.ring.layout import (
     WRITTEN_OFF,
     ChunkEntry,
     Ending,
+    ForgetEntry,
     OpenEntry,
     PutEntry,
     RelayedEntry,
@@ -88,6 +90,7 @@ class RingSource:
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
+        self._is_beginning = False  # its incarnation has opened, and has yet to put
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
         self._incarnation = reader.incarnation
@@ -307,6 +310,7 @@ class RingSource:
             more = 0  # the running totals may be too low after a loss, but never too high
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
+        self._note_beginning(tally.first_step)
         self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)
         self._once_durable.append((self._tally_batch, partial(self.reader.mark_counted, *self._tallied)))
 
@@ -335,6 +339,9 @@ class RingSource:
         elif isinstance(entry, TallyEntry):
             self._write_tally(entry, place.serial)
             self._once_durable.append((self._tally_batch, partial(self.reader.mark_settled, place, False)))
+        elif isinstance(entry, ForgetEntry):
+            self._event_buffer.lives.recanted.append(Recanted(self.reader.rank, *entry))
+            self._settle(place)
         elif isinstance(entry, RelayedEntry):
             step = None if entry.step == STREAM_ENDED else entry.step
             self._event_buffer.write(Relayed(self.reader.rank, *entry[:3], step))
@@ -343,8 +350,16 @@ class RingSource:
     def _take_open(self, place: Place, entry: OpenEntry) -> None:
         if entry.previous:
             self._close(entry.previous, "rewound")
+        else:
+            self._event_buffer.lives.starts.append((self.reader.rank, entry.incarnation))
+        self._is_beginning = True
         self._open(entry.incarnation)
         self._settle(place)
+
+    def _note_beginning(self, step: int) -> None:
+        if self._is_beginning:
+            self._is_beginning = False
+            self._event_buffer.note_began(self.reader.rank, step)
 
     def _take_put(self, place: Place, entry: PutEntry) -> None:
         reader, event_buffer = self.reader, self._event_buffer
@@ -354,6 +369,7 @@ class RingSource:
         kind, schema = name
         put = PutId(reader.rank, entry.incarnation, entry.step, kind, entry.samples, entry.first)
         self._windows.reach(put.incarnation, put.step)
+        self._note_beginning(put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         cells = 0  # of its box, if the kind has a domain

@@ -38,6 +38,7 @@ from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.core.stored.records import Phase
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
+from headrace.keeper.forgetting import is_news_to
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import TraceCollector
 from headrace.keeper.relays import Relays
@@ -217,6 +218,7 @@ class Broadcaster(Receiver):
             carry_over_s,
             carry_over_s if undo_at is None else undo_at - self._host.wall(),
         )
+        book = commit_log.log_state.forgetting
         self._dismiss(self.links.keys() - membership.seen.keys())
         if self._chosen_in != (rounds.layout.epoch, membership.heartbeat) or not membership.is_large:
             self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
@@ -293,7 +295,13 @@ class Broadcaster(Receiver):
                     leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 ),
                 joining=JoiningTerms(error=error, model_may_change=model_may_change, weights=weights),
-                samples=replace(sharing.orders[g], trains_on=trains_on, past=past),
+                samples=replace(
+                    sharing.orders[g],
+                    trains_on=trains_on,
+                    past=past,
+                    forgetting=book.edition,
+                    to_forget=tuple(book.orders) if is_news_to(book, membership, members) else None,
+                ),
             )
             if heard:
                 membership.step(DonorsNamed(assignment.recovery), now)

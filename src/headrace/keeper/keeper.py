@@ -29,6 +29,7 @@ from headrace.core.messages import (
 )
 from headrace.core.messages.keepers import KeeperCopy, KeeperTrouble
 from headrace.core.settings.config import Config
+from headrace.core.stored.forgetting import Forgetting
 from headrace.core.stored.records import CommitPointer, EarlierRun, Phase
 from headrace.core.stored.redundancy import DiskPlace
 from headrace.keeper.knocking import JoinForwarder, Knocker
@@ -91,6 +92,7 @@ class Keeper(Receiver):
         store_votes: Callable[[], bool] = lambda: True,
         send_view: Callable[[Link, KeeperView], None] = lambda link, _: link.close(),
         is_replacement: bool = False,
+        noted_orders: Callable[[], list[Forgetting]] = list,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -98,7 +100,7 @@ class Keeper(Receiver):
         One that `is_replacement` has yet to vote for the first time: see replacing.py.
         """
         self._compactor, self._store_waiting = compactor, store_waiting
-        self._send_view = send_view
+        self._send_view, self._noted_orders = send_view, noted_orders
         self.is_catching_up = is_replacement  # until its copy has reached `_goal`
         self._goal: CommitPointer | None = None
         self._store_error, self._held_open = store_error, held_open
@@ -305,4 +307,5 @@ class Keeper(Receiver):
             lead.reopen,
             self._held_open,
             self._compactor,
+            self._noted_orders,
         )

@@ -31,6 +31,7 @@ from headrace.core.settings.config import Config
 from headrace.core.settings.ensemble import members_in_answer
 from headrace.core.settings.retraining import awaits_retrain
 from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
+from headrace.core.stored.forgetting import Forgetting
 from headrace.core.stored.records import Commit, Phase, Version
 from headrace.core.stored.redundancy import count_copies
 from headrace.core.transfer.files import transfer_time_s
@@ -38,6 +39,7 @@ from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
+from headrace.keeper.forgetting import Forgetter
 from headrace.keeper.gap_watch import GapWatch
 from headrace.keeper.guide import Guide
 from headrace.keeper.log_writer import LogWriter
@@ -207,6 +209,7 @@ class Leader:
         reopen: bool,
         held_open: Callable[[], bool],
         compactor: Compactor | None,
+        noted_orders: Callable[[], list[Forgetting]] = list,
     ) -> None:
         """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it."""
         self._host = host = LeaderHost(world)
@@ -262,6 +265,7 @@ class Leader:
         self._clearance = Clearance(now.awake)
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
+        self._forgetter = Forgetter(writer, membership, noted_orders)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
@@ -332,6 +336,8 @@ class Leader:
                 self._step_shutdown(StopAsked(message))
             elif message.gone_nodes:
                 self._step_checkpoints(NodesGone(message.gone_nodes))
+            elif message.forget:
+                self._forgetter.take(message.forget)
             elif message.call_off:
                 self.writer.step(CallOff(message.call_off))
             elif message.keep_checkpoint is not None:
@@ -373,6 +379,7 @@ class Leader:
         elif not self._serving:
             self._serving_clock()  # the time until now does not count
             self._serving, self._reopen = True, False
+            self._forgetter.take_notes()
             self._step_rounds(Review(self._is_frozen))
             self._tick()
         elif self._review_published() or phase is not self._phase:
@@ -635,6 +642,7 @@ class Leader:
             "etcd_leader": self._store.leader,
             "error": error or None,
             "awaited_nodes": self._checkpoints.absences.unreached_names,
+            "is_forgetting": self._forgetter.is_pending,
             "long_gaps": self._gaps.describe(),
         }
         wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)
@@ -645,7 +653,8 @@ class Leader:
         has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
         is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
         packed, latest = self._metrics.pack() if history else b"", self.commit_log.pointer.decision
-        link.send(Answer(published.pointer, status, packed, is_retraining, main=latest.main if latest else 0))
+        main, files_by = latest.main if latest else 0, self.commit_log.files_by
+        link.send(Answer(published.pointer, status, packed, is_retraining, main=main, files_by=files_by))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -355,6 +355,7 @@ def describe(
             "sidelined": member in rounds.slow_nodes.sidelined,
             "trainers": seen.status.node.trainers if seen.status else 0,
             "fill": seen.status.samples.fill if seen.status else 0.0,
+            "unseen_mb": seen.status.samples.capacity / 1e6 if seen.status else 0.0,
         }
 
     return {

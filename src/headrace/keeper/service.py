@@ -27,6 +27,7 @@ from headrace.core.settings.run import (
     node_name,
     settle,
 )
+from headrace.core.stored.forget_notes import read_notes
 from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
@@ -150,6 +151,7 @@ def _serve(
         mend_store=member.replace_member,
         store_waiting=lambda: member.waiting or member.trouble,
         high_water=high_water(run),
+        noted_orders=lambda: read_notes(run.directory),
         by_hand=hold is None,  # a launcher always names one
         worked_s=time.process_time,
         closed_here=closed_here(run),

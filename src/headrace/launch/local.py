@@ -89,6 +89,8 @@ class LocalRun:
         at_once: How many members run side by side.
         attach: In place of a `simulation`, the directory of a run whose simulation this one shares. A new
             `run.toml` begins with that run's settings.
+        debug: Give `trainer-0` this process's terminal, for `breakpoint()`. It is never started again, and
+            the run waits for it without limit.
         wrap: Gets each process's name and command, and may change the command: to put it in a namespace, say.
     """
 
@@ -114,6 +116,7 @@ class LocalRun:
         members: int = 0,
         at_once: int = 1,
         attach: str | os.PathLike[str] | None = None,
+        debug: bool = False,
         wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv,
     ) -> None:
         if at_once < 1 or (at_once > 1 and not members):
@@ -129,6 +132,10 @@ class LocalRun:
             raise ValueError("Give the ranks at least one feeder, and the trainers at least one stager.")
         if attach and simulation:
             raise ValueError("Give either a simulation, or a run to attach to.")
+        if debug and (team > 1 or not trainers):
+            raise ValueError(
+                "Give `debug` a training command, and no team: only one process can read the keys."
+            )
         if mpi and feeders != 1:
             raise ValueError("Give one feeder to ranks that start together, since they share a node.")
         self._spec = LocalSpec(
@@ -142,6 +149,7 @@ class LocalRun:
             stagers=stagers,
             restart_ranks=restart_ranks,
             mpi=mpi,
+            debug=debug,
             members=members if ranks else 0,
             at_once=min(at_once, members or 1),
         )

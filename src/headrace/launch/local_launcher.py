@@ -30,6 +30,7 @@ from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
 from headrace.launch.team import team_size
+from headrace.launch.terminal import DEBUG_VARIABLE
 from headrace.launch.trainers import LaunchedTrainers
 from headrace.ring.unread import bytes_left_behind
 from headrace.transport.keepers import ask
@@ -57,6 +58,7 @@ class LocalSpec:
     mpi: bool = False
     members: int = 0
     at_once: int = 1
+    debug: bool = False
 
 
 class LocalLauncher(Launcher):
@@ -72,7 +74,8 @@ class LocalLauncher(Launcher):
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
         threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (team_size(spec.training) - 1))
-        self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
+        env = {**spec.env, DEBUG_VARIABLE: "1"} if spec.debug else spec.env
+        self._make = ChildFactory(self.run.directory, threads, env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
         self._trainers = LaunchedTrainers(self.run, self.supervisor, spec.wrap)
         self.error = ""  # that the keepers report, as the user's thread last heard it
@@ -295,7 +298,10 @@ class LocalLauncher(Launcher):
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", [*self._spec.training], f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
-        return self._trainers.enlist(child)
+        child = self._trainers.enlist(child)
+        if self._spec.debug and not index:
+            child.has_terminal, child.restart = True, False
+        return child
 
     def _rank(self, rank: int, slot: int, member: SimulationId) -> Child:
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")

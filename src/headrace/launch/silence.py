@@ -64,6 +64,7 @@ class SilenceWatch:
 
     def look(self, now: float) -> None:
         trainers = [child for child in self._supervisor.children.values() if child.is_trainer]
+        trainers = [child for child in trainers if not child.has_terminal]  # it may stand at a breakpoint
         self._silences = {
             child.mark: self._silences.get(child.mark) or Silence(self._settings, now) for child in trainers
         }

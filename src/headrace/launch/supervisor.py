@@ -27,6 +27,7 @@ from headrace.client.exits import JOINED_VARIABLE, joined_processes
 from headrace.core.errors import INCOMPLETE
 from headrace.core.stored.records import Phase
 from headrace.launch import parent_death
+from headrace.launch.terminal import TerminalLoan
 from headrace.transport import process_tree
 from headrace.transport.loop import NOTICE_VARIABLE
 
@@ -74,6 +75,7 @@ class Child:
     may_restart: Callable[[], bool] = lambda: True  # now; if not, it is asked again later
     cwd: str | None = None
     stdout: int | None = None  # a descriptor, if that is not to go to its log
+    has_terminal: bool = False  # it reads and writes the launcher's, and has no log
     mark: str = ""  # by which the processes that it starts are found. The default is its first name.
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
@@ -91,6 +93,7 @@ class Child:
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
+    loan: TerminalLoan | None = field(default=None, init=False)
 
     def __post_init__(self) -> None:
         self.mark = self.mark or self.name
@@ -260,6 +263,8 @@ class Supervisor:
                 self._changed.notify_all()
 
     def _tend(self, child: Child) -> None:
+        if child.loan:
+            child.loan.keep_going()
         if child.process and _has_exited(child.process) and not self._is_committing(child):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
@@ -316,11 +321,13 @@ class Supervisor:
                 [*self._guard_command, *argv],
                 env=env,
                 cwd=child.cwd,
-                stdin=subprocess.DEVNULL,
-                stdout=output if child.stdout is None else child.stdout,
-                stderr=output,
+                stdin=None if child.has_terminal else subprocess.DEVNULL,
+                stdout=output if child.stdout is None and not child.has_terminal else child.stdout,
+                stderr=None if child.has_terminal else output,
                 process_group=0,
             )
+        if child.has_terminal:
+            child.loan = TerminalLoan(child.process.pid)
         self._tell_guard(child.process.pid)
         child.starts += 1
         child.started_at = time.monotonic()
@@ -330,6 +337,9 @@ class Supervisor:
         self._kill(child)  # until the leader is reaped, no stranger can have the group's number
         self._tell_guard(-child.process.pid)
         code, child.process = child.process.wait(), None
+        if child.loan:
+            child.loan.end()
+            child.loan = None
         if child.is_interrupted:
             code, child.is_interrupted = -signal.SIGKILL, False
         if not (child.ended or self._closing):

@@ -253,7 +253,7 @@ class Fold:
                     partial.receipt or known.receipts.get(partial.id, b""), entry.decision.version
                 )
             known.receipts = {}
-        return None if isinstance(entry, records.SavedMetrics) else entry
+        return None if isinstance(entry, records.SavedMetrics | records.Forgotten) else entry
 
     def _admit_batch(self, batch: records.EventBatch) -> Admitted | None:
         known, events, writer = self._summary, self.events, batch.writer

@@ -18,7 +18,8 @@ from headrace.core.settings.config import MB
 from headrace.core.settings.ensemble import describe_members
 from headrace.core.settings.run import Run
 from headrace.core.stored.checkpoints import describe_checkpoints
-from headrace.core.stored.eras import SampleSave
+from headrace.core.stored.eras import SampleSave, united
+from headrace.core.stored.forget_notes import read_notes
 from headrace.core.stored.records import (
     CommitPointer,
     Entry,
@@ -33,7 +34,6 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import LogState
-from headrace.protocol.log.past import Chronicle
 
 SMALL_BYTES = 16 * MB  # of segments, compacted or not
 
@@ -49,7 +49,9 @@ def read_records(run: Run, source: Source, exact: bool) -> Reading:
     """Read a run's status from its records. With `exact`, a ledger of any size is read whole."""
     reading = _read(run, source, exact)
     doubts = {"may_be_behind": source.may_be_behind, "superseded": source.is_superseded}
-    return reading._replace(status=reading.status | doubts)
+    noted = [(order.first, order.last) for order in read_notes(run.directory)]
+    forgotten = [list(steps) for steps in united([*map(tuple, reading.status["forgotten_steps"]), *noted])]
+    return reading._replace(status=reading.status | doubts | {"forgotten_steps": forgotten})
 
 
 def _read(run: Run, source: Source, exact: bool) -> Reading:
@@ -65,7 +67,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
-        status = _status_of_ledger(ledger) | _past(entries).figures()
+        status = _status_of_ledger(ledger) | _whole_log_state(entries).past_figures()
         status["members"] = describe_members(run, rank_states(ledger.summary))
         return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, ledger)
     if (log_state := _recall_log_state(entries)) and not _hides_its_training(pointer, log_state):
@@ -87,7 +89,7 @@ def _hides_its_training(pointer: CommitPointer, log_state: LogState) -> bool:
 def read_past(source: Source) -> dict[str, Any]:
     """The keys of `status` that say what has been forgotten, and which copies the latest commit had."""
     entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
-    return _past(entries).figures() | _copies(source.pointer or CommitPointer())
+    return _whole_log_state(entries).past_figures() | _copies(source.pointer or CommitPointer())
 
 
 def _copies(pointer: CommitPointer) -> dict[str, Any]:
@@ -97,7 +99,8 @@ def _copies(pointer: CommitPointer) -> dict[str, Any]:
 
 def read_saves(source: Source) -> list[SampleSave]:
     """The closes whose saved samples are still the run's, oldest first."""
-    return _past([entry for _, segment in _last_segments(source) for entry in segment.entries]).saves
+    entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
+    return _whole_log_state(entries).past.saves
 
 
 def is_small(source: Source) -> bool:
@@ -145,10 +148,10 @@ def _recall_log_state(entries: list[Entry]) -> LogState | None:
     return None
 
 
-def _past(entries: list[Entry]) -> Chronicle:
-    """Only the log state has this. If none has been filed yet, the entries are all that there are."""
+def _whole_log_state(entries: list[Entry]) -> LogState:
+    """For what only it has. If none has been filed yet, the entries are all that there are."""
     log_state = _recall_log_state([SavedMetrics(b"", LogState().pack()), *entries])
-    return (log_state or LogState()).past
+    return log_state or LogState()
 
 
 def _status_of_pointer(run: Run, pointer: CommitPointer) -> dict[str, Any]:

@@ -381,6 +381,22 @@ class Producer:
         self._rank.writer.publish_relayed(RelayedEntry(self.incarnation, stream, number, step))
         self._doorbell.ring()
 
+    @_alone
+    def forget(self, first: int, last: int) -> None:
+        """Take what this rank has put at these steps so far out of the run, as after a blow-up.
+
+        Call it on every rank. Earlier starts' puts go too, and what is put later stays. It waits for nobody,
+        so trainers may get those samples for a moment longer. It does not mend the weights.
+
+        Args:
+            first: The first step. A pair or a window goes if any of its states is of one of the steps.
+            last: The last.
+        """
+        self._stopwatch.start()
+        self._rank.forget(first, last)
+        self._doorbell.ring()
+        self._rank.spend()
+
     def close(self) -> None:
         """Say that this rank has finished."""
         self._end("finished")
@@ -400,6 +416,8 @@ class Producer:
                 return
             began = self._stopwatch.start()
             writer = self._rank.writer
+            if not self._busy:
+                writer.publish_forget()
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             self._last_serial = writer.published

@@ -36,7 +36,7 @@ from headrace.producer.spanning import BoxCopier
 from headrace.producer.whole import Whole, place_box, split_origin, split_part
 from headrace.ring import layout as ring
 from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
-from headrace.ring.layout import Ending, Geometry, PutEntry
+from headrace.ring.layout import NO_STEP, Ending, ForgetEntry, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
 MIN_CAPACITY_BYTES, STEPS_OF_ROOM = ring.LEAST_ROOM_MB * MB, ring.STEPS_OF_ROOM
@@ -286,7 +286,7 @@ class Rank:
             self.budget.next_step()
             self._stopwatch.next_step()
             if is_again or step < self.step:
-                self.incarnation, self._chains = new_id(self._random), Chains()
+                self.incarnation, self._chains = self.incarnation + 1, Chains()  # see `forget`
         self.step, self._boxes = step, set()
         self._step_bytes = self._looks_left = 0
         self._chains.begin_step(step)
@@ -587,6 +587,13 @@ class Rank:
     def _report_time(self) -> None:
         budget, watch = self.budget, self._stopwatch
         self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
+
+    def forget(self, first: int, last: int) -> None:
+        """The entry speaks for the earlier incarnations too, which are the numbers just below."""
+        if (first := checked_step(first)) > (last := checked_step(last)):
+            raise ValueError(f"Give the first step before the last, not {first} and {last}.")
+        step = NO_STEP if self.step is None else self.step
+        self.writer.publish_forget(ForgetEntry(self.incarnation, first, last, step))
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)

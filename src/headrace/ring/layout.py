@@ -114,13 +114,21 @@ class RelayedEntry(NamedTuple):
     step: int  # or STREAM_ENDED
 
 
-Entry = OpenEntry | PutEntry | ChunkEntry | TallyEntry | RelayedEntry
+class ForgetEntry(NamedTuple):
+    incarnation: int
+    first: int
+    last: int
+    step: int  # the last that was put, or NO_STEP
+
+
+Entry = OpenEntry | PutEntry | ChunkEntry | TallyEntry | RelayedEntry | ForgetEntry
 _FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
     OpenEntry: (1, struct.Struct("<2q")),
     PutEntry: (2, struct.Struct("<9q4difq")),
     ChunkEntry: (3, struct.Struct("<5q")),
     TallyEntry: (4, struct.Struct("<5q")),
     RelayedEntry: (5, struct.Struct("<4q")),
+    ForgetEntry: (6, struct.Struct("<4q")),
 }
 _TYPES = {code: kind for kind, (code, _) in _FORMATS.items()}
 

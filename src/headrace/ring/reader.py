@@ -475,6 +475,8 @@ def _sensible(entry: Entry) -> bool:
             return entry.incarnation > 0 and entry.previous >= 0
         case TallyEntry():
             return entry.incarnation > 0 and 0 <= entry.first_step <= entry.last_step and entry.samples > 0
+        case ring.ForgetEntry():
+            return entry.incarnation > 0 and 0 <= entry.first <= entry.last
         case ring.RelayedEntry():
             return (
                 entry.incarnation > 0

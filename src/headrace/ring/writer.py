@@ -67,6 +67,7 @@ class RingWriter:
         self._recorded_incarnation = 0
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
         self._relayed: deque[ring.RelayedEntry] = deque(maxlen=MAX_WAITING_RELAYED)
+        self._forgets: deque[ring.ForgetEntry] = deque()  # that have found no slot
         self._counted = (0, 0)  # the most that was seen: the feeder zeroes its samples for a moment
         self._midway = False
         self.catch_up(incarnation)
@@ -188,6 +189,8 @@ class RingWriter:
             self._header[ring.UNOPENED_FIRST] += 1
             if not waiting:
                 self._header[ring.UNOPENED_END] = self._header[ring.UNOPENED_FIRST] = 0
+        if self._forgets:
+            self._publish_forgets()
         if waiting or not wants_slot or self.slots_for_puts < 2:
             return False
         if self._header[ring.TALLY_SAMPLES]:
@@ -247,6 +250,21 @@ class RingWriter:
             self._publish_tally()  # which the feeder expects under the next serial
             self._publish(self._relayed.popleft())
         self.end()
+
+    def publish_forget(self, entry: ring.ForgetEntry | None = None) -> None:
+        """It may take a spare slot. If there is none, it waits for a put, or for a call with no entry."""
+        self._forgets.extend([entry] if entry else [])
+        if self._forgets:
+            self.begin()
+            self.reclaim()
+            self._publish_forgets()
+            self.end()
+
+    def _publish_forgets(self) -> None:
+        while self._forgets and not self._unopened and self._slots_left >= 2:
+            self._publish_tally()  # which the feeder expects under the next serial
+            self._publish(self._forgets[0])
+            self._forgets.popleft()
 
     def longest_block(self, is_worked: bool) -> tuple[int, int]:
         """The step, and its microseconds: on the processor, or else less only its waits for a core."""

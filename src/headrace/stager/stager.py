@@ -34,6 +34,7 @@ from headrace.stager.intake import IntakeMeter
 from headrace.stager.metrics import MetricsSampler
 from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.files import InThread
+from headrace.stager.samples.forgetting import Forgetter
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
 from headrace.stager.training.followers import FollowerLinks
@@ -101,6 +102,7 @@ class Stager(Receiver):
         self._updates: UpdateLinks = UpdateLinks(view, self._log, self.trainers, self._joiner.machine)
         self._sampler = MetricsSampler(view, self._shuffler, self.trainers.server.batcher)
         self._intake = IntakeMeter()
+        self._forgetter = Forgetter(view, self._shuffler, self.trainers)
         self._idle_memory = IdleMemory(view)
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
@@ -139,6 +141,7 @@ class Stager(Receiver):
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
         self._carry_over.follow(assignment.samples.past, assignment.samples.last_samples)
         self.trainers.judge_gradients()
+        self._forgetter.follow(assignment.samples)
         if before and assignment.recovery.restore != before.recovery.restore:
             self._updates.clear()
             restored_at, checkpoint = assignment.recovery.restore
@@ -404,6 +407,7 @@ class Stager(Receiver):
                     0.0 if view.is_leaving else max(0.0, 1 - fill),
                 ),
                 is_leaving=view.is_leaving,
+                forgetting=self._forgetter.edition(),
             ),
         )
         self._uplink.send_status(status)

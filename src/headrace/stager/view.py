@@ -28,6 +28,7 @@ from headrace.core.settings.memory_budget import (
     shared_bytes,
 )
 from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Phase, run_in
 from headrace.protocol.replica.session_events import RunFacts
 from headrace.protocol.round.transits import LinkLoad
@@ -59,6 +60,7 @@ class View:
         self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
         self.load = LinkLoad()
         self.is_leaving = False  # see farewell.py
+        self.forgotten = ForgottenSteps()
         self.steps_down = 0  # see SumStatus
         self.event_buffer = EventBuffer(me)
         self._node_bytes, self._models = node_bytes, Models()

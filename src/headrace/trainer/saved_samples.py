@@ -17,6 +17,8 @@ from headrace.core.messages.past import Label
 from headrace.core.samples import Permutation, SampleId, SampleSet
 from headrace.core.settings.run import Run
 from headrace.core.stored.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches, without
+from headrace.core.stored.forget_notes import read_notes
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.meanings import Meanings, is_unstated
 from headrace.ledger.reading import read_saves
 from headrace.ledger.source import Source, await_keepers
@@ -78,12 +80,14 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
             eras, saved = _survey(folder, _files(run, folder), use)
         except OSError as error:
             raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
+        forgotten = ForgottenSteps(read_notes(run.directory))  # since the close: it saved none of the others
         found: defaultdict[int, float] = defaultdict(float)
         for each in saved:
             found[place_of(eras, each.label.era)] += (each.hi - each.lo) * each.label.worth
         # What was saved of an era stands for all of it, each sample by its worth.
         self._eras = eras
         self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
+        saved = [each for each in saved if not forgotten.has(each.label.span.put, each.schema)]
         saved, outdated = _split_by_meaning(saved)
         partial = {place_of(eras, each.label.era) for each in outdated if each.is_of(kind)}
         own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on

@@ -3,6 +3,7 @@
 import math
 import os
 import re
+import shlex
 from collections.abc import Callable, Iterator, Sequence
 from statistics import fmean
 from typing import Any
@@ -11,7 +12,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from headrace.core.stored.eras import describe_scored
+from headrace.core.stored.eras import describe_scored, describe_steps
 from headrace.core.stored.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
@@ -43,6 +44,8 @@ def render(seen: Overview, width: int) -> RenderableType:
     for label, lines in {
         "Simulation": _blocks(seen, room),
         **({"Members": _members(seen)} if seen.get("members") else {}),
+        **({"Rewinds": _rewinds(seen)} if seen.get("rewinds") else {}),
+        **({"Forgotten": _forgotten(seen)} if seen.get("forgotten_steps") else {}),
         "Samples": _samples(seen),
         "Training": _training(seen, room),
         **({"Runs": _runs(seen["runs"])} if seen.get("runs") else {}),
@@ -109,6 +112,18 @@ def _blocks(seen: Overview, room: int) -> Iterator[Text]:
     for ms in _squeeze([ms for _, ms, _ in points], room - 20, max):
         bars.append(*(("!", alarm) if ms > limit_ms else (_pick(BARS, ms / limit_ms), "green")))
     yield bars + Text(f" by step; █ is {limit_ms}", "dim")
+
+
+def _rewinds(seen: Overview) -> Iterator[Text]:
+    for rewind in seen["rewinds"]:
+        (first, last), member = rewind["steps"], rewind["member"] if seen.get("members") else None
+        who, option = ("", "") if member is None else (f"member {member} ", f" --member {member}")
+        command = f"headrace forget {shlex.quote(seen['run'])} --steps {first}-{last}{option}"
+        yield Text(f"{who}went back from step {last} to {first}. If those steps were bad: {command}")
+
+
+def _forgotten(seen: Overview) -> Iterator[Text]:
+    yield Text(f"steps {describe_steps(seen['forgotten_steps'])}")
 
 
 def _members(seen: Overview) -> Iterator[Text]:

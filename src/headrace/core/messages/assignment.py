@@ -7,6 +7,7 @@ from headrace.core.messages.base import Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
 from headrace.core.stored.eras import Past
+from headrace.core.stored.forgetting import Forgetting
 from headrace.core.stored.records import (
     Decision,
     EarlierRun,
@@ -117,6 +118,8 @@ class SampleOrders(Struct, array_like=True):
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
     stocking: Stocking = Stocking()
     past: Past = Past()
+    forgetting: int = 0  # the edition of the orders to forget
+    to_forget: tuple[Forgetting, ...] | None = None  # those, unless each member has carried them out
 
 
 class Assignment(Message):

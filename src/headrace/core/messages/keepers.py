@@ -8,6 +8,7 @@ from headrace.core.bounds import Name, Natural, Seconds
 from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.testimony import Testimony
+from headrace.core.stored.forgetting import Forgetting
 from headrace.core.stored.records import CommitPointer, FileRef, TrainOn
 from headrace.core.stored.redundancy import DiskPlace
 from headrace.core.transfer.chunks import MOST_SHARES
@@ -141,6 +142,7 @@ class Ask(Message):
     keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the history must hold it
     call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
     gone_nodes: tuple[Name, ...] = ()  # by name: silent ones that are gone for good, so not to be waited for
+    forget: tuple[Forgetting, ...] = ()
 
 
 class Stop(Message):
@@ -163,3 +165,4 @@ class Answer(Message):
     is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
     donor: Member | None = None  # if WantDonor asked for one, and there is one
     main: int = 0  # the trainer that the latest version names as the main one
+    files_by: int = 0  # the segment that will have all that the leader knows now

@@ -155,6 +155,7 @@ class SampleStatus(Struct, array_like=True, gc=False):
     pause_s: Amount = 0.0  # that its trainers make again and again
     passing: Natural = 0  # of `unseen`, in a drain: sent to another stager, which has yet to answer
     is_leaving: bool = False  # see stager/farewell.py
+    forgetting: int = 0  # the edition that it has carried out: see stager/samples/forgetting.py
 
 
 class Status(Message):

@@ -4,13 +4,15 @@ A batch is kept, and sent again now and then, until the leader says that it is d
 so that the bound is on the memory that it really takes: as objects, its figures take many times as much.
 """
 
+import math
 from collections import Counter, deque
 
 from msgspec import msgpack
 
 from headrace.core.columns import without_meaning
 from headrace.core.samples import Span
-from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, gathered, portion_of
+from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, Use, gathered, portion_of
+from headrace.core.stored.forgetting import Began, LifeNews, window_of
 from headrace.core.stored.meanings import Shape, meaning_of
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -36,6 +38,7 @@ MAX_BYTES = 8 << 20
 BATCH_OVERHEAD_BYTES = 256
 MOST_OPEN_ROWS = 4096  # while there is no way to the leader
 MOST_BYTES_AT_ONCE = 1 << 20  # after an outage, the batches that have waited are sent a few at a time
+MOST_RANKS = 1 << 14  # whose last steps are remembered
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent, Superseded)
@@ -54,6 +57,9 @@ class EventBuffer:
         self.recollection: Recollection | None = None  # these three are for the open event batch too
         self.troubles: list[str] = []
         self.misfits: list[str] = []  # likewise
+        self.lives = LifeNews()  # likewise
+        self._forgot: list[tuple[int, Use, int]] = []
+        self._steps: dict[int, int] = {}  # each rank's last
         self._kept: dict[int, Kept] = {}
         self._meant: set[Shape] = set()
         self._rows: list[Row] = []
@@ -75,12 +81,12 @@ class EventBuffer:
 
     @property
     def settled(self) -> bool:
-        return not self._rows and not self._waiting
+        return not (self._rows or self._waiting or self.lives.recanted)
 
     @property
     def last_batch(self) -> int:
         """Once this one is durable, so is every row that has been written."""
-        return self.open_batch if self._rows else self.open_batch - 1
+        return self.open_batch if self._rows or self.lives.recanted else self.open_batch - 1
 
     def write(self, row: Row) -> None:
         self._rows.append(row)
@@ -110,10 +116,20 @@ class EventBuffer:
         self, rank: int, step: int, offered: int, kept: int, blocked_ms: float, unexcused_ms: float
     ) -> None:
         """For the metrics, which do not tell a step's kinds apart. Call it beside the put's rows."""
+        self._steps[rank] = step
         _, _, more_offered, more_kept, worst_ms = self._puts.get((rank, step), (rank, step, 0, 0, 0.0))
         worst_ms = min(max(worst_ms, blocked_ms), MAX_BLOCKED_MS)
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
         self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
+
+    def note_began(self, rank: int, step: int) -> None:
+        """Call it before `note_put`, for an incarnation's first."""
+        self.lives.began.append(Began(rank, step, self._steps.pop(rank, -1)))
+        if len(self._steps) > MOST_RANKS:
+            del self._steps[next(iter(self._steps))]
+
+    def note_forgotten(self, era: int, use: Use, samples: int) -> None:
+        self._forgot.append((era, use, samples))
 
     def note_kept(self, era: int, steps: list[int]) -> None:
         """Samples of these steps have been used."""
@@ -151,7 +167,8 @@ class EventBuffer:
         if not self._waiting:
             self._progress_at = now
         has_news = self._rows or ((self._passing or self._sightings or self.misfits) and not self.signed_off)
-        tells_of_past = (self._kept or self.recollection or self.troubles) and not self.signed_off
+        forgets = self.lives.recanted or self._forgot
+        tells_of_past = (self._kept or self.recollection or self.troubles or forgets) and not self.signed_off
         new = self._close_batch() if has_news or tells_of_past else None
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
@@ -210,6 +227,7 @@ class EventBuffer:
                     self.counts[row.what] += 1
             elif isinstance(row, Superseded):
                 superseded.add(row.process)
+        self.lives.reach = max((math.prod(window_of(schema)) for _, schema in self._meant), default=0)
         batch = EventBatch(
             self.writer,
             self.open_batch,
@@ -233,12 +251,15 @@ class EventBuffer:
             meanings=tuple(sorted(map(meaning_of, self._meant))),
             sightings=tuple(self._sightings.values()),
             misfits=tuple(self.misfits),
+            lives=None if self.lives == LifeNews() else self.lives,
+            forgot=tuple(self._forgot),
         )
         encoded = bytes(memoryview(msgpack.encode(batch)))  # without the room that the encoder had to spare
         self._waiting.append((batch.number, encoded))
         self._waiting_bytes += len(encoded) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._kept, self.recollection, self.troubles = {}, None, []
+        self.lives, self._forgot = LifeNews(), []
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
         self._meant.clear()

@@ -21,7 +21,8 @@ from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, W
 from headrace.core.samples import MAX_COUNT, PutId, Span
 from headrace.core.stored import migrations
 from headrace.core.stored.checksums import seal_json, unseal_json
-from headrace.core.stored.eras import Kept, Meaning, Portion, Recollection, Steps, gathered, united
+from headrace.core.stored.eras import Kept, Meaning, Portion, Recollection, Steps, Use, gathered, united
+from headrace.core.stored.forgetting import Forgetting, LifeNews
 from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.redundancy import CommitCopies
 
@@ -60,6 +61,7 @@ class Reason(StrEnum):
     FATAL_PUT = (
         "fatal_put"  # five trainers in a row died with samples of its put, the last three with one each
     )
+    FORGOTTEN = "forgotten"  # it has a state of a step that the user took out of the run
 
 
 class Phase(StrEnum):
@@ -355,6 +357,8 @@ class EventBatch(Record):
     ensemble: tuple[Int31, Int31] = (0, 0)  # if it is of one: the ranks of a member, and of all if known
     meanings: tuple[Meaning, ...] = ()  # of the pairs and halos that were put
     misfits: tuple[Name, ...] = ()  # sentences about boxes that do not make up their domain
+    lives: LifeNews | None = None
+    forgot: tuple[tuple[Natural, Use, Natural], ...] = ()  # eras, and about how many of their samples went
 
     @property
     def memory_bytes(self) -> int:
@@ -606,7 +610,15 @@ class SavedMetrics(Record):
     log_state: dict[str, bytes] = {}  # the keeper's, packed, with everything before this entry in them
 
 
-Entry = EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange | SavedMetrics | Scored
+class Forgotten(Record):
+    """The user's own order. Those of ranks come in event batches."""
+
+    order: Forgetting
+
+
+Entry = (
+    EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange | SavedMetrics | Scored | Forgotten
+)
 
 
 def scores_in(entry: Entry) -> list[tuple[str, MeanScore]]:

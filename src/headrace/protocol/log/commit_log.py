@@ -216,6 +216,11 @@ class CommitLog:
         """Nor would a trainer's choice to leave."""
         return self._is_unpublished(self._leaving_in)
 
+    @property
+    def files_by(self) -> int:
+        """The segment that will have every entry so far."""
+        return self.log_state.segments + bool(self._entries)
+
     def _is_unpublished(self, number: int) -> bool:
         segment = self.published.pointer.segment if self.published else None
         return number > (segment.number if segment else 0)

@@ -26,6 +26,7 @@ from headrace.core.stored.records import (
     Entry,
     Evaluated,
     EventBatch,
+    Forgotten,
     Joined,
     Lost,
     MeanScore,
@@ -40,6 +41,7 @@ from headrace.core.stored.records import (
     scores_in,
 )
 from headrace.core.stored.undoing import Undone
+from headrace.protocol.log.forgetting import ForgettingBook, Rewinds
 from headrace.protocol.log.grades import Grades
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
@@ -110,6 +112,7 @@ class FinalAttendance(Struct, array_like=True):
 
 LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 ATTENDANCE_KEY, FORMAT_KEY = "books/attendance", "books/format"
+FORGETTING_KEY = "books/forgetting"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
 MAX_OUTAGES = 16
@@ -205,6 +208,8 @@ class LogState(Struct):
     training_on_updates: int = 0  # since `training_on_from`, undone ones too
     training_on_s: float = 0.0  # in which those were made
     left_with: int = -1  # the latest version with which a trainer chose to leave, while training on was owed
+    rewinds: Rewinds = field(default_factory=Rewinds)
+    forgetting: ForgettingBook = field(default_factory=ForgettingBook)
     grades: Grades = field(default_factory=Grades)
     relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
 
@@ -257,12 +262,15 @@ class LogState(Struct):
             "metrics": dict(self.metrics),
             **held_out_figures([self.scores[v] for v in sorted(self.scores) if score and v <= score.version]),
             **self.score_figures(),
-            **self.past.figures(),
+            **self.past_figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
             "lost_processes": lost_processes,
             "at_least": any_lost or bool(counts.get("carried")),
             "skipped_steps": counts.get("skipped_steps", 0),
         }
+
+    def past_figures(self) -> dict[str, Any]:
+        return self.past.figures() | self.rewinds.figures() | self.forgetting.figures()
 
     def score_figures(self) -> dict[str, Any]:
         named = sorted(self.named_scores.items())
@@ -303,7 +311,7 @@ class LogState(Struct):
     def pack(self) -> dict[str, bytes]:
         trainers = sorted(self.last_applied)
         rest = replace(self, layout=Layout(), accounts={}, last_applied={})
-        rest.attendance = Attendance()
+        rest.attendance, rest.forgetting = Attendance(), ForgettingBook()
         # By place in the list of ids, since the ids themselves would not compress.
         rest.applied_at = {n: self.applied_at[id] for n, id in enumerate(trainers) if id in self.applied_at}
         figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
@@ -312,6 +320,7 @@ class LogState(Struct):
             LAYOUT_KEY: msgpack.encode(self.layout),
             IDS_KEY: msgpack.encode((list(self.accounts), trainers)),
             ATTENDANCE_KEY: msgpack.encode(self.attendance),
+            FORGETTING_KEY: msgpack.encode(self.forgetting),
             FIGURES_KEY: zlib.compress(msgpack.encode(figures), 1),
         }
 
@@ -334,6 +343,8 @@ class LogState(Struct):
         log_state.applied_at = {trainers[place]: at for place, at in log_state.applied_at.items()}
         if ATTENDANCE_KEY in keys:
             log_state.attendance = migrations.decode(keys[ATTENDANCE_KEY], Attendance, written_in)
+        if FORGETTING_KEY in keys:
+            log_state.forgetting = migrations.decode(keys[FORGETTING_KEY], ForgettingBook, written_in)
         if written_in < migrations.NAMES_SAVES:
             past = log_state.past
             jobs = migrations.former_saves(past.saved_job, past.job - (not log_state.closed), past.files)
@@ -398,6 +409,8 @@ class LogState(Struct):
                 account.lost, account.ended_at = True, self.segments
             case Version():
                 self._enter_version(entry)
+            case Forgotten(order):
+                self.forgetting.add(order, self.segments + 1)
             case Scored(report=report) if report:
                 self.reports = [*self.reports[1 - MAX_REPORTS :], report]
             case Commit(file, used_since=used_since):
@@ -447,6 +460,9 @@ class LogState(Struct):
             unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
             self.accounts.setdefault(feeder, unheard).has_heir = True
         self.attendance.enter(batch)
+        self.rewinds.enter(batch)
+        if batch.lives:
+            self.forgetting.enter(batch.lives, self.segments + 1)
         for put in batch.puts:
             self.furthest_step = max(self.furthest_step, put[1])
         if size := batch.ensemble[0]:

@@ -174,6 +174,10 @@ class Chronicle(Struct, array_like=True):
                 self.held_out[era.number] = gathered(self._held_out_in(era) + kept.portions, 1)
             samples = era.samples[Use.REPLAY], era.samples[Use.EVALUATION] + kept.held_out
             self.eras[at] = replace(era, samples=samples, steps=spanning(era.steps, kept.steps))
+        for number, use, gone in batch.forgot:  # or what is left of an era would stand for those too
+            era = self.eras[at := place_of(self.eras, number)]
+            used, held_out = (max(0, era.samples[each] - gone * (each == use)) for each in Use)
+            self.eras[at] = replace(era, samples=(used, held_out))
         for text in batch.troubles:
             self._note_trouble(text)
         if batch.misfits:

@@ -10,6 +10,7 @@ from headrace.core.host import Memory
 from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
+from headrace.core.stored.forgetting import ForgottenSteps
 
 BLOCK_OVERHEAD_BYTES = (
     1024  # so that tiny blocks are bounded too. core/settings/memory_budget.py has the rest.
@@ -45,6 +46,9 @@ class StoredBlock:
     load: float = 0.0
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
+
+    def is_in(self, steps: ForgottenSteps) -> bool:
+        return steps.has(self.span.put, self.columns.schema)
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""

@@ -29,6 +29,7 @@ from headrace.core.messages.samples import Death
 from headrace.core.monitoring.measures import Means
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.core.stored.eras import Portion, gathered, united
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Evaluated, HeldOut
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
@@ -61,6 +62,7 @@ class _Lent:
     to_keep: int = 0  # so many of the first batches are to be the panel from now on
     panel_size: int = 0  # see Panels.next_size
     is_sorted: bool = False  # its tainted samples are in batches of their own: see spoilt_scores.py
+    is_void: bool = False  # some of its steps have been forgotten since
 
     @property
     def draws(self) -> list[Draw]:
@@ -136,6 +138,18 @@ class EvalBuffer:
         is_evaluating = session in self._lent and session.replica.version == self._lent[session].version
         return is_evaluating and view.clock() < self._scores_due_at
 
+    def forget(self, steps: ForgottenSteps) -> None:
+        """The reservoir must follow."""
+        self._panels.give_up_forgotten(steps)
+        for lent in self._lent.values():
+            lent.is_void |= any(
+                draw.block.is_in(steps) for batch in lent.batches + lent.again for draw in batch
+            )
+
+    def has_lent_forgotten(self, session: TrainerSession) -> bool:
+        lent = self._lent.get(session)
+        return lent is not None and lent.is_void and lent.version >= session.replica.version
+
     def claim(self, span: Span, columns: Columns, chance: float = 1.0) -> bool:
         """Take the block if it is held out, and say whether it was."""
         if span.put not in self._holdout:
@@ -168,7 +182,7 @@ class EvalBuffer:
             if lent.is_trial:
                 (draw,) = lent.draws
                 draw.block.deaths = deaths.without(draw.block.deaths, draw.lo, draw.hi)
-            elif results := self._sound_results(lent, message):
+            elif not lent.is_void and (results := self._sound_results(lent, message)):
                 self._scores.append(self._score(session, lent, replace(message, results=results)))
                 self._write_scores()
         if view.closing:

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from headrace.core.columns import Columns
 from headrace.core.messages.assignment import RecoveryOrders
 from headrace.core.samples import Span
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Comparison, Evaluated
 from headrace.stager.samples.blocks import Draw, StoredBlock
 from headrace.stager.samples.held_out import HeldOutReservoir
@@ -117,6 +118,11 @@ class Panels:
         for panel in self._panels:
             spans = (draw.span for draw in panel.draws if draw.block.span.put == suspects.put)
             if any(span.lo < suspects.hi and suspects.lo < span.hi for span in spans):
+                panel.draws, panel.scores = [], []
+
+    def give_up_forgotten(self, steps: ForgottenSteps) -> None:
+        for panel in self._panels:
+            if any(draw.block.is_in(steps) for draw in panel.draws):
                 panel.draws, panel.scores = [], []
 
     def _held_out(self) -> float:

@@ -13,6 +13,7 @@ from headrace.core.messages.samples import Death
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.stored.eras import Use
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, count_of
@@ -141,6 +142,13 @@ class ReplayBuffer(UnseenBuffer):
             share = 1 - self._config.training.replay_share if draw.passed_over else draw.fresh
             self.used_bytes += share * draw.block.bytes_of(draw.hi - draw.lo)
         self._shrink_reservoir()
+
+    def forget(self, steps: ForgottenSteps) -> None:
+        """The reservoir must follow."""
+        super().forget(steps)
+        for block in self.undone.blocks:
+            if block.is_in(steps):
+                self.undone.let_go(block)
 
     def forget_used_after(self, version: int, is_sure: bool = True) -> None:
         """Forget the uses after this version, which the ledger now calls rolled back: see undone.py."""

@@ -20,6 +20,7 @@ from itertools import accumulate
 from random import Random
 
 from headrace.core.stored.eras import Era, LeftOut, Use, place_of
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Loads, Weigh
 from headrace.stager.samples.shapes import ShapeIndex
@@ -41,6 +42,7 @@ class Reservoir:
         self.shapes = ShapeIndex()
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
         self.left_out: tuple[LeftOut, ...] = ()  # see past/outdated.py
+        self.forgotten = ForgottenSteps()  # no block of those comes in
         self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
         self.latest_schemas: dict[str, bytes] = {}  # by kind, of those that `note_seen` brought
@@ -101,6 +103,8 @@ class Reservoir:
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int, is_first: bool = True) -> None:
         """These samples have just been used or held out. Call `shrink` afterwards."""
+        if block.is_in(self.forgotten):
+            return
         stratum = self.stratum(era)
         if block not in stratum:
             if block in self:  # what an earlier era saw of it stays there, as a block apart
@@ -117,6 +121,8 @@ class Reservoir:
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
+        if block.is_in(self.forgotten):
+            return
         block.era = self._known(block.era)
         self.stratum(block.era).add(block)
         self._count_in(block)
@@ -143,6 +149,18 @@ class Reservoir:
         self.nbytes -= block.nbytes
         self.samples -= sum(hi - lo for lo, hi in block.seen)
         self.shapes.forget(block)
+
+    def forget(self, steps: ForgottenSteps) -> list[tuple[int, int]]:
+        """Returns eras, each with about how many of its samples those that went stood for."""
+        self.forgotten, gone = steps, []
+        for at, stratum in enumerate(self.strata):
+            part, before = self.part(at), stratum.samples
+            for block in [block for block in stratum.blocks if block.is_in(steps)]:
+                self.remove(block)
+            if stratum.samples < before:
+                gone.append((self.eras[at].number, round(part * (1 - stratum.samples / before))))
+                stratum.first_uses *= stratum.samples / before
+        return gone
 
     def shrink(self) -> None:
         """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""

@@ -515,8 +515,12 @@ class Shuffler:
     def _keep(self, arrival: Arrival) -> None:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
-        if not self._view.make_room_for_block(nbytes := len(arrival.columns.data)):
-            event_buffer.drop(block.span, nbytes, Reason.TOO_LARGE)  # its sender has more room
+        nbytes, is_forgotten = (
+            len(arrival.columns.data),
+            self._view.forgotten.has(block.span.put, block.schema),
+        )
+        if is_forgotten or not self._view.make_room_for_block(nbytes):  # its sender may have more room
+            event_buffer.drop(block.span, nbytes, Reason.FORGOTTEN if is_forgotten else Reason.TOO_LARGE)
             event_buffer.counts["holding"] -= len(block.span)
         elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
             if block.failed is not None:

@@ -95,6 +95,8 @@ class UndoneSamples:
     def take(self, block: StoredBlock) -> None:
         """A block from a file. Each that is loaded has the same chance of the room, undone or not."""
         reservoir = self._reservoir
+        if block.is_in(reservoir.forgotten):
+            return
         reservoir.add(block)
         if any(version in self._undone for version in set(block.uses[::3])):
             self.put(block, self._sort(block))
@@ -122,7 +124,7 @@ class UndoneSamples:
         self._hold(block, undone, is_set_aside or block.span.put.kind in self.held_back_kinds)
 
     def _hold(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool) -> None:
-        if ranges:
+        if ranges and not block.is_in(self._reservoir.forgotten):
             (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(ranges)
             self._count(block, 0 if is_set_aside else sum(hi - lo for lo, hi in ranges))
             if block not in self._pool:

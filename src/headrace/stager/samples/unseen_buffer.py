@@ -21,6 +21,7 @@ from headrace.core.messages.samples import Death
 from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
@@ -59,6 +60,7 @@ class UnseenBuffer:
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
         self.fatal_puts = FatalPuts()
+        self._forgotten = ForgottenSteps()
         self._chores: deque[Chore] = deque()
 
     @property
@@ -241,6 +243,15 @@ class UnseenBuffer:
             blocks = [block for block in self._unseen.blocks if block.span.put == put]
             self._begin(self._evict_all(blocks, Reason.FATAL_PUT))
 
+    def forget(self, steps: ForgottenSteps) -> None:
+        """It may be called during another chore."""
+        self._forgotten = steps
+        self._begin(self._evict_forgotten())
+
+    def _evict_forgotten(self) -> Chore:
+        blocks = [block for block in self._unseen.blocks if block.is_in(self._forgotten)]
+        yield from self._evict_all(blocks, Reason.FORGOTTEN)
+
     def drop_born_before(self, time: float, reason: Reason) -> None:
         self._begin(self._evict_all([block for block in self._unseen.blocks if block.born < time], reason))
 
@@ -263,7 +274,9 @@ class UnseenBuffer:
         if block not in self._unseen:
             self._unseen.add(block)
             self._queue_of(block).add(block)
-        if self.fatal_puts.is_fatal(block.span.put):
+        if block.is_in(self._forgotten):
+            self._evict(block, Reason.FORGOTTEN)
+        elif self.fatal_puts.is_fatal(block.span.put):
             self._evict(block, Reason.FATAL_PUT)
         self._evict_overflow()
 

@@ -48,6 +48,7 @@ from headrace.protocol.round.submissions import (
     Submissions,
     ToSession,
 )
+from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.serving import BatchServer
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.last_checkpoint import LastCheckpoint
@@ -351,6 +352,15 @@ class Trainers(Receiver):
         """Their gradients will miss."""
         for batch in (batch for each in self.sessions.values() for batch in each.supply.batches.values()):
             self._take_back(batch)
+
+    def recall_batches(self, is_unwanted: Callable[[StoredBlock], bool]) -> None:
+        """Those with such a block. If the loop has one already, its gradient will miss."""
+        for link, session in self.sessions.items():
+            for number, batch in session.supply.batches.items():
+                if any(is_unwanted(draw.block) for draw in batch.draws):
+                    self._take_back(batch)
+                    if not session.dismissed and (recall := session.supply.recall(number)):
+                        link.send(recall)
 
     def _take_back(self, batch: ev.ServedBatch) -> None:
         if not batch.revoked:

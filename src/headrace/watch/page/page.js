@@ -17,6 +17,7 @@ const REASONS = {
   piece_dropped: ["waste", "a box was not copied"], piece_missing: ["critical", "a box never came"],
   boxes_differ: ["critical", "boxes do not fit"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
+  forgotten: ["warning", "its step was forgotten"],
   fatal: ["critical", "killed its trainers"], fatal_put: ["critical", "its put killed trainers"],
   too_large: ["critical", "too large for a trainer node"],
   no_feeder: ["critical", "no feeder read it"], other_release: ["critical", "of another release"],

@@ -1,0 +1,100 @@
+"""The leader's record of rewinds, and of the steps that are to be forgotten (core/stored/forgetting.py).
+
+Both are part of the log state, so they outlive leaders and jobs. A rewind is only shown: after a crash its
+steps were sound. Forgetting takes an order from the user, or a call in the simulation. That call speaks for
+all that its rank has put, in earlier starts too, so the book remembers each start's first incarnation.
+"""
+
+from typing import Any
+
+import numpy as np
+from msgspec import Struct, field
+
+from headrace.core.columns import checksum
+from headrace.core.stored.eras import united
+from headrace.core.stored.forgetting import MOST_REWINDS, Forgetting, LifeNews, Lives, Recanted
+from headrace.core.stored.records import EventBatch
+
+START = np.dtype([("rank", "<i4"), ("incarnation", "<i8")])
+MOST_STARTS = 1 << 16
+MOST_SHOWN, MOST_MEMBERS = 16, 256
+
+
+class Rewinds(Struct, array_like=True):
+    latest: list[tuple[int, int, int]] = field(default_factory=list)  # member, first and last step
+    # The latest step of each member's first rank. A feeder knows its own ranks', unless it is new.
+    reached: dict[int, int] = field(default_factory=dict)
+    reach: int = 0  # as in LifeNews, of the whole run
+
+    def enter(self, batch: EventBatch) -> None:
+        size = batch.ensemble[0] or 1 << 62
+        if news := batch.lives:
+            self.reach = max(self.reach, news.reach)
+            for began in news.began:
+                member, place = divmod(began.rank, size)
+                last = began.after if began.after >= 0 or place else self.reached.get(member, -1)
+                if began.step <= last:
+                    self._note(member, began.step, last)
+        for put in batch.puts:
+            if not put[0] % size:
+                self.reached.pop(put[0] // size, None)
+                self.reached[put[0] // size] = put[1]
+        while len(self.reached) > MOST_MEMBERS:
+            del self.reached[next(iter(self.reached))]
+
+    def _note(self, member: int, first: int, last: int) -> None:
+        """Ranks that go back to one step together make one rewind."""
+        for earlier in [each for each in self.latest if each[:2] == (member, first)]:
+            self.latest.remove(earlier)
+            last = max(last, earlier[2])
+        self.latest = [*self.latest, (member, first, last)][-MOST_SHOWN:]
+
+    def figures(self) -> dict[str, Any]:
+        rewinds = [{"member": member, "steps": [first, last]} for member, first, last in self.latest]
+        return {"rewinds": rewinds, "window_steps": self.reach}
+
+
+class ForgettingBook(Struct, array_like=True):
+    orders: list[Forgetting] = field(default_factory=list)  # one for each range of steps
+    edition: int = 0  # names those. It is 0 while there is none.
+    filed_by: int = 0  # the segment that has the latest
+    starts: bytes = b""  # an array of START, oldest first
+
+    def lacks(self, order: Forgetting) -> bool:
+        return not set(order.lives) <= set(self._like(order).lives)
+
+    def add(self, order: Forgetting, segment: int) -> None:
+        if order.packed:
+            like = self._like(order)
+            others = [each for each in self.orders if each is not like]
+            self.orders = [*others, Forgetting(order.first, order.last, like.packed + order.packed)]
+            said = b"%d %d %d" % (self.edition, order.first, order.last)
+            self.edition, self.filed_by = (checksum(said, order.packed) >> 2) + 1, segment
+
+    def _like(self, order: Forgetting) -> Forgetting:
+        like = (each for each in self.orders if (each.first, each.last) == (order.first, order.last))
+        return next(like, Forgetting(order.first, order.last, b""))
+
+    def enter(self, news: LifeNews, segment: int) -> None:
+        if news.starts:
+            starts = self.starts + np.array(news.starts, START).tobytes()
+            self.starts = starts[-MOST_STARTS * START.itemsize :]
+        for call in news.recanted:
+            if call.first <= call.last:
+                self.add(Forgetting.of(call.first, call.last, self._lives_before(call)), segment)
+            # The caller's own life may yet put the other steps, and soundly.
+            if call.first <= (last := min(call.last, call.step)):
+                own = call.rank, call.incarnation, call.incarnation
+                self.add(Forgetting.of(call.first, last, [own]), segment)
+
+    def _lives_before(self, call: Recanted) -> list[Lives]:
+        starts, lives = np.frombuffer(self.starts, START), list[Lives]()
+        for first in starts["incarnation"][starts["rank"] == call.rank].tolist():
+            if first <= call.incarnation < first + MOST_REWINDS:
+                return lives + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation)
+            lives.append((call.rank, first, first + MOST_REWINDS - 1))
+        return [*lives, (call.rank, call.incarnation - MOST_REWINDS, call.incarnation - 1)]
+
+    def figures(self) -> dict[str, Any]:
+        steps = united((each.first, each.last) for each in self.orders)
+        return {"forgotten_steps": [list(each) for each in steps]}

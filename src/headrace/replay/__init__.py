@@ -1,0 +1,1 @@
+"""`headrace replay`: a simulation that reads saved files."""

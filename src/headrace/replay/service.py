@@ -1,0 +1,131 @@
+"""`headrace replay` as a process: an ordinary rank, whose steps come from files."""
+
+import math
+import os
+import time
+from bisect import bisect_left
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from headrace.bridge.arrays import Frame
+from headrace.bridge.service import RANK_MARK, _ranks_from_environment
+from headrace.bridge.settings import Kind, RowShare
+from headrace.core.errors import HeadraceError
+from headrace.core.settings.ensemble import MEMBER_VARIABLE
+from headrace.core.settings.run import Run
+from headrace.producer.producer import RANK_VARIABLES, Producer, _number_in
+from headrace.replay import throttle
+from headrace.replay.datasets import Layout
+from headrace.replay.files import STEP_MARK, reading
+from headrace.replay.putting import AsBridge, AsProducer, Put
+from headrace.replay.series import Series
+from headrace.replay.settings import Declared, ReplaySettings
+
+MEMBER_MARK = "{member}"
+HEADROOM = 1.125  # so that slow growth does not reserve in every step
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplayOptions:
+    """As the verb documents them."""
+
+    files: list[str]
+    declare: Path
+    run_dir: Path | None = None
+    step_axis: int | None = None
+    group: str | None = None
+    every: int | None = None
+    epochs: int = 1
+    steps_per_s: float = math.inf
+    lose_nothing: bool = False
+
+
+class Replay:
+    def __init__(self, options: ReplayOptions) -> None:
+        """Looks into every file, so that most mistakes show before anything is put."""
+        self._options, settings = options, ReplaySettings.load(options.declare)
+        if options.group and (options.step_axis is not None or len(STEP_MARK.findall(options.group)) != 1):
+            raise HeadraceError("Give --group with one %T, as in step_%T, and with no --step-axis.")
+        rank, self._ranks = _number_in(*RANK_VARIABLES) or 0, _ranks_from_environment()
+        owned = {RANK_MARK in pattern for pattern in options.files}
+        if len(owned) > 1:
+            raise HeadraceError("Write {rank} in the names of all the files, or of none.")
+        share = RowShare(0, 1) if owned.pop() else RowShare(rank, self._ranks)
+        if share.rank >= share.ranks:
+            raise HeadraceError(f"This is rank {rank}: set HEADRACE_RANKS to how many share the files.")
+        member = os.environ.get(MEMBER_VARIABLE, "0")
+        patterns = [each.replace(RANK_MARK, str(rank)).replace(MEMBER_MARK, member) for each in options.files]
+        self.series = Series(patterns, Layout(settings, options.step_axis, options.group), options.every)
+        if options.epochs > 1 and self.series.steps[0] >= self.series.steps[-1]:
+            raise HeadraceError("These files end at no later step than they begin: leave --epochs out.")
+        self._scalars = settings.bridge.scalars
+        self._window_steps = max(
+            _saved_steps_in_window(*each, self.series.steps) for each in settings.kinds.items()
+        )
+        self._readers = {
+            name: AsBridge(name, kind, share)
+            if self.series.is_stream and settings.declared[name] == Declared()
+            else AsProducer(name, kind, settings.declared[name], share)
+            for name, kind in settings.kinds.items()
+        }
+
+    def read(self, frame: Frame) -> dict[str, Put]:
+        own = {
+            name: value for name, value in frame.attributes.items() if name.strip("/") not in self._scalars
+        }
+        frame, puts = frame._replace(attributes=own), {}
+        for name, reader in self._readers.items():
+            with reading(f"step {frame.step}"), _as_sentence(name, frame.step):
+                if put := reader.read(frame):
+                    puts[name] = put
+        return puts
+
+    def run(self) -> None:
+        options, run = self._options, Run.open(self._options.run_dir)
+        if options.lose_nothing:
+            throttle.check_settings(run)
+        with Producer(options.run_dir) as out:
+            brake = options.lose_nothing and throttle.Throttle(run, out, self._ranks, self._window_steps)
+            due_at, reserved = time.monotonic(), 0
+            for frame in (frame for _ in range(options.epochs) for frame in self.series.frames()):
+                puts = self.read(frame)
+                if brake:
+                    brake.await_room()
+                need = (self._window_steps + 1) * sum(put.nbytes for put in puts.values())
+                if (need := need + (brake.room_bytes if brake else 0)) > reserved:
+                    out.reserve(reserved := int(HEADROOM * need))
+                time.sleep(max(0.0, due_at - time.monotonic()))
+                due_at = max(due_at, time.monotonic() - 0.01) + 1 / options.steps_per_s  # no catching up
+                if out._rank.writer.stopped:
+                    return print(f"The run has been stopped, before step {frame.step}.")
+                for name, put in puts.items():
+                    with _as_sentence(name, frame.step):
+                        out._redeclare(name, put.declared)
+                        receipt = out._put_part(frame.step, name, put.fields, put.layout)
+                    if brake:
+                        brake.note(receipt, put.staged_bytes)
+            if brake:
+                brake.await_room(is_end=True)
+
+
+@contextmanager
+def _as_sentence(kind: str, step: int) -> Iterator[None]:
+    try:
+        yield
+    except (TypeError, ValueError) as error:
+        raise HeadraceError(f"The kind {kind!r} cannot go in at step {step}. {error}") from None
+
+
+def _saved_steps_in_window(name: str, kind: Kind, steps: list[int]) -> int:
+    """The most that a put waits for, with one to spare for particles and for other ranks."""
+    if not kind.target_after:
+        return 2
+    saved, reach = sorted(known := set(steps)), kind.target_after * (kind.targets or 1)
+    if not any(known.issuperset(range(step, step + reach + 1, kind.target_after)) for step in saved):
+        raise HeadraceError(
+            f"No step of the kind {name!r} has its targets, since the files have the steps "
+            f"{', '.join(map(str, saved[:4]))}{', ...' * (len(saved) > 4)}: `target_after` counts in those."
+        )
+    return 2 + max(bisect_left(saved, step + reach) - at for at, step in enumerate(saved))

@@ -1,0 +1,268 @@
+"""A replay on a running system: beside the live run that saved its files, held back, and under a debugger."""
+
+import json
+import os
+import pty
+import select
+import shlex
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+
+import headrace
+from headrace.launch.rundir import create_run, free_keepers
+from tests.docs.pages import Page, shell
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
+
+GUIDE = Page("docs/guides/rehearsing.md")
+LIVE = """
+import os, sys, h5py, numpy as np, headrace
+with headrace.Producer() as out:
+    rows = slice(8 * out.rank, 8 * out.rank + 8)
+    out.declare("whole", domain=(16, 12), tile=(16, 12), coarsen=2, target_after=5, targets=2)
+    units = {"unit": "K"}
+    out.declare("tiles", tile=(4, 6), halo=(0, 1), periodic=(False, True), whole=True, attributes=units)
+    for step in range(0, 40, 5):
+        u, x = map(np.random.default_rng(step).standard_normal, [(16, 12), (6, 3)])
+        out.put(step, kind="whole", origin=(rows.start, 0), u=u[rows], time=step / 8)
+        out.put(step, kind="tiles", origin=(rows.start, 0), u=u[rows])
+        if out.rank == 0:
+            out.put(step, kind="rows", x=x)
+            with h5py.File(f"{sys.argv[1]}/s{step}.h5", "w") as file:
+                file["u"], file["probes/x"], file.attrs["time"] = u, x, step / 8
+"""
+KINDS = """
+[kinds.whole]
+take = ["u"]
+scalars = ["time"]
+domain = true
+coarsen = 2
+target_after = 5
+targets = 2
+[kinds.tiles]
+take = ["u"]
+tile = [4, 6]
+halo = [0, 1]
+periodic = [false, true]
+attributes = {unit = "K"}
+[kinds.rows]
+take = ["probes/x"]
+rename = {"probes/x" = "x"}
+"""
+# It writes down every fresh sample whole.
+TRAIN = """
+import json, os, sys, time, torch, headrace
+while os.path.exists(sys.argv[1] + ".hold"): time.sleep(0.05)
+model, seen = torch.nn.Linear(1, 1), []
+trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01))
+for batch in trainer.batches(int(sys.argv[2])):
+    loss = model(torch.ones(1)).square().sum(); loss.backward(); trainer.step(loss)
+    for kind, own in batch.kinds.items():
+        for at, each in enumerate(own.ids if sys.argv[2] == "4" else ()):
+            fields = {name: (str(v.dtype), v[at].tolist()) for name in own.names for v in [own[name]]}
+            place = None if kind == "rows" else own.position[at].tolist()
+            seen.append(json.dumps([kind, each.step, place, fields, own.attributes], sort_keys=True))
+json.dump(sorted(seen), open(sys.argv[1], "w"))
+"""
+NO_REPLAYS = {"training": {"replay_share": 0.0}}
+
+
+def samples_from(here, name, simulation, **options):
+    training = [sys.executable, "-c", TRAIN, str(here / f"{name}.json"), "4"]
+    with headrace.LocalRun(
+        here / name, simulation=simulation, training=training, settings=NO_REPLAYS, env=ENV, **options
+    ) as run:
+        run.wait(PATIENCE_S)
+        assert not run.failures(), run.log_tail(next(iter(run.failures())))
+    return json.loads((here / f"{name}.json").read_text())
+
+
+def test_a_replay_gives_the_samples_that_the_live_ranks_gave(tmp_path):
+    live = samples_from(tmp_path, "live", [sys.executable, "-c", LIVE, str(tmp_path)], ranks=2)
+    assert len(set(live)) == 6 + 8 * 8 + 8 * 6
+    (tmp_path / "kinds.toml").write_text(KINDS)
+    replay = [
+        *HEADRACE,
+        "replay",
+        f"{tmp_path}/s%T.h5",
+        "--declare",
+        tmp_path / "kinds.toml",
+        "--epochs",
+        "2",
+    ]
+    assert samples_from(tmp_path, "replayed", replay) == sorted(2 * live)
+
+
+WRITER = """
+import sys, numpy as np, openpmd_api as io
+series = io.Series(sys.argv[1], io.Access.create_linear)
+for step in range(0, 30, 10):
+    iteration, random = series.snapshots()[step], np.random.default_rng(step)
+    iteration.time, iteration.dt = step / 4, 0.25
+    iteration.meshes["E"].grid_spacing = [0.5, 0.25]
+    def store(component, values):
+        component.reset_dataset(io.Dataset(values.dtype, values.shape)); component.store_chunk(values)
+        component.unit_SI = 2.0
+    store(iteration.meshes["E"]["x"], random.random((9, 4)))
+    store(iteration.meshes["E"]["y"], random.random((8, 4)))
+    electrons = iteration.particles["e"]
+    store(electrons["position"]["x"], random.random(4).astype("f4"))
+    electrons["positionOffset"]["x"].reset_dataset(io.Dataset(np.dtype("f8"), [4])).make_constant(3.0)
+    iteration.close()
+series.close()
+"""
+OPENPMD_KINDS = """
+[kinds.field]
+take = ["E"]
+scalars = ["time"]
+target_after = 10
+[kinds.electrons]
+species = "e"
+"""
+
+
+def test_saved_openpmd_gives_the_samples_that_a_bridge_gave(tmp_path):
+    (kinds := tmp_path / "kinds.toml").write_text(
+        "may_block_writer = true" + OPENPMD_KINDS + '[sst]\nNetworkInterface = "lo"\n'
+    )
+    writer = [sys.executable, "-c", WRITER.replace("create_linear", "create_linear, sys.argv[2]")]
+    options = json.dumps(
+        {"adios2": {"engine": {"parameters": {"NetworkInterface": "lo", "QueueLimit": "0"}}}}
+    )
+    stream = f"{tmp_path}/live.sst"
+    live = samples_from(
+        tmp_path,
+        "live",
+        [*HEADRACE, "bridge", stream, kinds, "--writer", shlex.join([*writer, stream, options])],
+    )
+    assert len(set(live)) == 2 + 3 * 4
+    subprocess.run([*writer, f"{tmp_path}/saved_%T.h5", "{}"], check=True)
+    replay = [*HEADRACE, "replay", f"{tmp_path}/saved_%T.h5", "--declare", kinds]
+    assert samples_from(tmp_path, "replayed", replay, ranks=2) == live
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_files_far_larger_than_the_buffers_lose_nothing(tmp_path, ranks):
+    np.save(tmp_path / "u.npy", np.zeros((60, 64, 64)))
+    (kinds := tmp_path / "kinds.toml").write_text(
+        "[kinds.u]\ndomain = true\ntile = [16, 16]\ntarget_after = 2"
+    )
+    replay = [
+        *HEADRACE,
+        "replay",
+        tmp_path / "u.npy",
+        "--step-axis",
+        "0",
+        "--declare",
+        kinds,
+        "--epochs",
+        "2",
+    ]
+    (hold := tmp_path / "out.hold").touch()
+    with headrace.LocalRun(
+        tmp_path / "run",
+        simulation=[*replay, "--lose-nothing"],
+        ranks=ranks,
+        feeders=ranks,
+        training=[sys.executable, "-c", TRAIN, str(tmp_path / "out"), "32"],
+        settings={"staging": {"stock": "memory", "unseen_mb": 2}},
+        env=ENV,
+    ) as run:
+        until(lambda: any(each["fill"] > 0.3 for group in run.status().get("groups", ()) for each in group))
+        hold.unlink()
+        run.wait(PATIENCE_S)
+        assert not run.failures(), run.log_tail("rank-0")
+    totals = headrace.Ledger.open(tmp_path / "run").totals()
+    assert (totals["used"], totals["dropped"]) == (2 * 58 * 16, {"no_target": 2 * 2 * 16})
+
+
+def test_the_guide(tmp_path):
+    GUIDE.save_files(tmp_path)
+    said = shell(GUIDE.blocks("sh")[0], tmp_path)
+    assert "20 step(s), from 0 to 190.\nstate: u float32[32, 32], time float64" in said
+    assert headrace.Ledger.open(tmp_path / "rehearsal").totals()["used"] == 3 * 19 * 4
+
+
+class Terminal:
+    """A command in a terminal of its own."""
+
+    def __init__(self, argv, directory):
+        self._keys, theirs = pty.openpty()
+        command = ["setsid", "--ctty", "--wait", *map(str, argv)]
+        streams = dict.fromkeys(("stdin", "stdout", "stderr"), theirs)
+        self.process, self.shown = (
+            subprocess.Popen(command, cwd=directory, env=os.environ | ENV, **streams),
+            "",
+        )
+        self._theirs = theirs
+
+    def see(self, words):
+        def has_shown():
+            while select.select([self._keys], [], [], 0)[0]:
+                self.shown += os.read(self._keys, 65536).decode(errors="replace")
+            assert words in self.shown or self.process.poll() is None, self.shown
+            return words in self.shown
+
+        until(has_shown, f"for {words!r}")
+        self.shown = self.shown.partition(words)[2]
+
+    def type(self, keys):
+        os.write(self._keys, keys.encode())
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.process.wait()
+        os.close(self._keys)
+        os.close(self._theirs)
+
+
+def debugging(here, settings):
+    GUIDE.save_files(here)
+    subprocess.run([sys.executable, "save.py"], cwd=here, check=True)
+    script = (here / "train.py").read_text()
+    stop = "    if trainer.version == 3 and not globals().get('once'):\n        once = True; breakpoint()\n"
+    (here / "train.py").write_text(script.replace("    trainer.step", stop + "    trainer.step"))
+    (here / "run").mkdir(mode=0o700)
+    with free_keepers(1) as keepers:
+        create_run(here / "run", settings | {"run": {"keepers": list(keepers), **settings.get("run", {})}})
+    replay = shlex.join([*HEADRACE, "replay", "state_%T.h5", "--declare", "kinds.toml", "--epochs", "3"])
+    training = shlex.join([sys.executable, "train.py"])
+    return Terminal(
+        [*HEADRACE, "run", "run", "--debug", "--simulation", replay, "--training", training], here
+    )
+
+
+def stand_at_a_breakpoint(here, settings, seconds):
+    with debugging(here, settings) as terminal:
+        terminal.see("(Pdb)")
+        until(lambda: headrace.status(here / "run")["phase"] == "draining")
+        time.sleep(seconds)  # the pause is what is tested
+        terminal.type("\x1a")  # Ctrl-Z
+        terminal.type("p len(batch) * 1001\n")
+        terminal.see("16016")
+        terminal.type("c\n")
+        terminal.see("Finished")
+        assert terminal.process.wait(PATIENCE_S) == 0
+    ledger = headrace.Ledger.open(here / "run")
+    assert (ledger.totals()["used"], ledger.totals()["dropped"]) == (3 * 19 * 4, {"no_target": 3 * 4})
+    assert ledger.audit() == [] and not any(each.restores for each in ledger.versions())
+
+
+def test_a_breakpoint_outlasts_every_limit_and_loses_nothing(tmp_path):
+    limits = {"wait_for_trainer_s": 1, "hung_after_s": 1, "wait_for_node_s": 1, "checkpoint_every_s": 1}
+    stand_at_a_breakpoint(tmp_path, {"training": limits}, 8)
+
+
+def test_quitting_the_debugger_ends_the_run(tmp_path):
+    with debugging(tmp_path, {}) as terminal:
+        terminal.see("(Pdb)")
+        terminal.type("q\ny\n")
+        terminal.see("trainer-0 exited with 1")
+        assert terminal.process.wait(PATIENCE_S) == 1
+    assert headrace.Ledger.open(tmp_path / "run").closed
