@@ -8,6 +8,7 @@ from check.cluster.cluster import Cluster
 from check.faults import (
     cards,
     disks,
+    forgets,
     grey,
     network,
     night,
@@ -131,6 +132,7 @@ DECKS: dict[str, dict[Fault, float]] = {
 # These are drawn only if `--faults` names them, so that each seed keeps the faults that it has always had.
 ON_REQUEST: dict[str, dict[Fault, float]] = {
     "samples": {samples.rank_blows_up: 1, samples.deadly_put: 1, samples.rolling_restart: 1},
+    "forgetting": {forgets.forget: 2, forgets.forget_and_retrain: 1},
     "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1, night.keeper_replaced: 1},
 }
 

@@ -7,6 +7,7 @@ from functools import cached_property
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
+from check.judge.forgetting import may_be_forgotten
 from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.judge.spanning import OF_PIECES
@@ -193,6 +194,8 @@ class Causes:
                 return self._was_shedding(put) or self._was_upset(put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return self._was_upset(put)
+            case "forgotten":
+                return may_be_forgotten(self.ev, key)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
             case "fatal_put":

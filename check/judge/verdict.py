@@ -8,6 +8,7 @@ from check.judge import (
     commits,
     fairness,
     following,
+    forgetting,
     gradients,
     held_out,
     ledger,
@@ -39,6 +40,7 @@ PARTS = (
     tables,
     held_out,
     remembering,
+    forgetting,
     fairness,
     following,
 )

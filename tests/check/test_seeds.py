@@ -25,6 +25,7 @@ def check(*options):
         ("--seed 20 --seconds 10", "D7 D8 V8 Q10 C6 L2"),
         ("--seed 3 --seconds 20", "R1 R3"),
         ("--seed 4 --seconds 1 --faults close_and_resume", "R7"),
+        ("--seed 6 --seconds 15 --faults forgetting", "Q20"),
     ],
 )
 def test_a_seed_keeps_every_promise(tmp_path, options, must_judge):

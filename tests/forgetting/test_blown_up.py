@@ -72,7 +72,7 @@ def test_forgetting_and_retraining_leave_no_trace_of_a_blow_up(tmp_path):
         (tmp_path / "go-on").touch()
         run.wait(PATIENCE_S)
     got = json.loads((tmp_path / "out.json").read_text())
-    assert len(got["bad"]) > 200 and not any(got["bad"])
+    assert max(got["steps"]) > 300 and not any(got["bad"])
     assert len(got["scores"]) == 20 and all(score < 1 for score in got["scores"])
     assert 0.9 < got["variance"] < 1.1
     assert len(set(got["steps"]) & set(range(150, 170))) > 10  # the repeat's

@@ -91,7 +91,7 @@ class Forgetter(Receiver):
         is_open = isinstance(message, Answer) and message.pointer.phase is not Phase.CLOSED
         for wish in self._asked[link] if is_open and not message.status["is_forgetting"] else ():
             if wish.done_at is None:
-                wish.done_at = max(self._truth.decided, default=0)
+                wish.done_at = decision.version if (decision := self._truth.pointer.decision) else 0
                 self._truth.counts["commands" if wish.order else "calls"] += 1
         self.on_down(link)
 
@@ -118,4 +118,4 @@ class Forgetter(Receiver):
             for base, parts in uses if wish.done_at is not None else ():
                 for put in (part.span.put for part in parts if base >= wish.done_at):
                     if self._names(wish, put):
-                        yield f"{put} was forgotten by version {wish.done_at}, and is in {base + 1} or its score"
+                        yield f"{put} was forgotten by version {wish.done_at}, and is used at {base}"

@@ -351,7 +351,9 @@ class RingSource:
         if entry.previous:
             self._close(entry.previous, "rewound")
         else:
-            self._event_buffer.lives.starts.append((self.reader.rank, entry.incarnation))
+            self._event_buffer.lives.starts.append(
+                (self.reader.rank, entry.incarnation, self.reader.start_number)
+            )
         self._is_beginning = True
         self._open(entry.incarnation)
         self._settle(place)

@@ -76,8 +76,15 @@ def open_hdf5(layout: Layout, path: Path) -> Iterator[Reader]:
 
 @contextmanager
 def open_npz(layout: Layout, path: Path) -> Iterator[Reader]:
+    found: dict[str, Dataset] = {}
     with np.load(path) as file:
-        yield _reader(layout, path, {key: each for name in file for key, each in _members(name, file[name])})
+        for name in file:
+            try:
+                found.update(_members(name, file[name]))
+            except ValueError as error:
+                if "allow_pickle" not in str(error):  # objects, such as a dictionary of inputs, are no fields
+                    raise
+    yield _reader(layout, path, found)
 
 
 @contextmanager

@@ -128,7 +128,9 @@ def _format_of(path: Path, stem: str, layout: Layout) -> Format:
     if path.is_dir():
         if not (path / "md.idx").exists():
             names = sorted(each.name for each in path.iterdir())
-            raise HeadraceError(f"{path} is a directory, with {listed(names)}: name the files, with %T or *.")
+            raise HeadraceError(
+                f"{path} is a directory, with {listed(names)}: name files in {FORMATS}, with %T or *."
+            )
         is_openpmd = streams.is_openpmd_bp(path)
         return openpmd if is_openpmd else Format(partial(streams.open_bp, layout.settings), is_stream=True)
     match path.suffix.lower():

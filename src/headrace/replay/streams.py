@@ -70,7 +70,9 @@ def open_openpmd(settings: ReplaySettings, path: Path) -> Iterator[Reader]:
     library("adios2", path)
     if settings.step:
         raise HeadraceError("Remove `step` from the file of kinds: an openPMD iteration has its number.")
-    series = api.Series(str(path), api.Access.read_only, {"defer_iteration_parsing": True})
+    # On a staggered grid, a record's components differ in size.
+    options = {"defer_iteration_parsing": True, "verify_homogeneous_extents": False}
+    series = api.Series(str(path), api.Access.read_only, options)
     indices, opened = sorted(series.iterations), list[Any]()
 
     def frame(place: int, number: int) -> Frame:
@@ -109,7 +111,8 @@ class Iteration:
     def _note(self, owner: str, holder: Any, leaving_out: tuple[str, ...] = ()) -> None:
         for name in set(holder.attributes).difference(leaving_out, ("value", "shape")):
             value, dtype = holder.get_attribute(name), holder.attribute_dtypes[name]
-            is_number = getattr(dtype, "kind", "U") in "biufc" and not isinstance(value, str)
+            dtype = np.float64 if dtype == np.longdouble else dtype  # as a bridge reads it
+            is_number = np.asarray(value).dtype.kind in "biufc"
             self._attributes[f"{owner}/{name}"] = np.asarray(value, dtype)[()] if is_number else value
             self.owners[owner].append(f"{owner}/{name}")
         self.owners[owner] = sorted(set(self.owners[owner]))

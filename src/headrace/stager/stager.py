@@ -249,6 +249,7 @@ class Stager(Receiver):
         self.trainers.tick()
         self._donor.step(Ticked())
         self._followers.tick()
+        self._forgetter.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(

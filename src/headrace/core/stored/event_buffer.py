@@ -11,8 +11,8 @@ from msgspec import msgpack
 
 from headrace.core.columns import without_meaning
 from headrace.core.samples import Span
-from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, Use, gathered, portion_of
-from headrace.core.stored.forgetting import Began, LifeNews, window_of
+from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, gathered, portion_of
+from headrace.core.stored.forgetting import Began, Forgot, LifeNews, window_of
 from headrace.core.stored.meanings import Shape, meaning_of
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -58,7 +58,7 @@ class EventBuffer:
         self.troubles: list[str] = []
         self.misfits: list[str] = []  # likewise
         self.lives = LifeNews()  # likewise
-        self._forgot: list[tuple[int, Use, int]] = []
+        self._forgot: list[Forgot] = []
         self._steps: dict[int, int] = {}  # each rank's last
         self._kept: dict[int, Kept] = {}
         self._meant: set[Shape] = set()
@@ -128,8 +128,8 @@ class EventBuffer:
         if len(self._steps) > MOST_RANKS:
             del self._steps[next(iter(self._steps))]
 
-    def note_forgotten(self, era: int, use: Use, samples: int) -> None:
-        self._forgot.append((era, use, samples))
+    def note_forgotten(self, forgot: Forgot) -> None:
+        self._forgot.append(forgot)
 
     def note_kept(self, era: int, steps: list[int]) -> None:
         """Samples of these steps have been used."""

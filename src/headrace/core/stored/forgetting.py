@@ -15,6 +15,7 @@ from msgspec import Struct
 from headrace.core.bounds import Int31, Natural
 from headrace.core.columns import parse_schema
 from headrace.core.samples import PutId
+from headrace.core.stored.eras import Use
 
 MOST_REWINDS = 1 << 32  # of one start
 LIFE = np.dtype([("rank", "<i4"), ("first", "<i8"), ("last", "<i8")])
@@ -64,10 +65,20 @@ class Recanted(Struct, frozen=True, array_like=True, gc=False):
 class LifeNews(Struct, array_like=True, gc=False):
     """What a feeder's event batch tells the leader of ranks' histories: see protocol/log/forgetting.py."""
 
-    starts: list[tuple[Int31, Natural]] = []  # ranks, with their first incarnations
+    starts: list[tuple[Int31, Natural, Natural]] = []  # rank, first incarnation and HEADRACE_START
     began: list[Began] = []
     recanted: list[Recanted] = []
     reach: Natural = 0  # the most steps from a sample's first state to its last
+
+
+class Forgot(Struct, frozen=True, array_like=True, gc=False):
+    """About how many of an era's samples have gone. What is left must not stand for those too."""
+
+    era: Natural
+    use: Use
+    samples: Natural
+    edition: Natural
+    is_whole: bool  # it is judged from saved samples, for all stagers; or else is one stager's part
 
 
 class ForgottenSteps:

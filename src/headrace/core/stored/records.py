@@ -21,8 +21,8 @@ from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, W
 from headrace.core.samples import MAX_COUNT, PutId, Span
 from headrace.core.stored import migrations
 from headrace.core.stored.checksums import seal_json, unseal_json
-from headrace.core.stored.eras import Kept, Meaning, Portion, Recollection, Steps, Use, gathered, united
-from headrace.core.stored.forgetting import Forgetting, LifeNews
+from headrace.core.stored.eras import Kept, Meaning, Portion, Recollection, Steps, gathered, united
+from headrace.core.stored.forgetting import Forgetting, Forgot, LifeNews
 from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.redundancy import CommitCopies
 
@@ -358,7 +358,7 @@ class EventBatch(Record):
     meanings: tuple[Meaning, ...] = ()  # of the pairs and halos that were put
     misfits: tuple[Name, ...] = ()  # sentences about boxes that do not make up their domain
     lives: LifeNews | None = None
-    forgot: tuple[tuple[Natural, Use, Natural], ...] = ()  # eras, and about how many of their samples went
+    forgot: tuple[Forgot, ...] = ()
 
     @property
     def memory_bytes(self) -> int:

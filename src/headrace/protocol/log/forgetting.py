@@ -15,7 +15,7 @@ from headrace.core.stored.eras import united
 from headrace.core.stored.forgetting import MOST_REWINDS, Forgetting, LifeNews, Lives, Recanted
 from headrace.core.stored.records import EventBatch
 
-START = np.dtype([("rank", "<i4"), ("incarnation", "<i8")])
+START = np.dtype([("rank", "<i4"), ("incarnation", "<i8"), ("number", "<i8")])
 MOST_STARTS = 1 << 16
 MOST_SHOWN, MOST_MEMBERS = 16, 256
 
@@ -88,12 +88,17 @@ class ForgettingBook(Struct, array_like=True):
                 self.add(Forgetting.of(call.first, last, [own]), segment)
 
     def _lives_before(self, call: Recanted) -> list[Lives]:
-        starts, lives = np.frombuffer(self.starts, START), list[Lives]()
-        for first in starts["incarnation"][starts["rank"] == call.rank].tolist():
-            if first <= call.incarnation < first + MOST_REWINDS:
-                return lives + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation)
-            lives.append((call.rank, first, first + MOST_REWINDS - 1))
-        return [*lives, (call.rank, call.incarnation - MOST_REWINDS, call.incarnation - 1)]
+        """Starts are in order by their numbers or, where those do not tell, as they were heard of."""
+        table = np.frombuffer(self.starts, START)
+        starts = table[table["rank"] == call.rank].tolist()
+        own = (at for at, each in enumerate(starts) if 0 <= call.incarnation - each[1] < MOST_REWINDS)
+        place = next(own, len(starts))
+        _, first, number = starts[place] if place < len(starts) else (0, call.incarnation - MOST_REWINDS, 0)
+        return [
+            (rank, began, began + MOST_REWINDS - 1)
+            for at, (rank, began, its) in enumerate(starts)
+            if (its < number if its and number and its != number else at < place)
+        ] + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation)
 
     def figures(self) -> dict[str, Any]:
         steps = united((each.first, each.last) for each in self.orders)

@@ -29,6 +29,7 @@ from headrace.core.stored.eras import (
     stretches,
     united,
 )
+from headrace.core.stored.forgetting import Forgot
 from headrace.core.stored.records import EventBatch
 
 USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
@@ -61,6 +62,7 @@ class Chronicle(Struct, array_like=True):
     left_out: tuple[LeftOut, ...] = ()  # of eras that are not forgotten whole
     missing: tuple[Portion, ...] = ()  # as in Past
     misfits: tuple[str, ...] = ()  # this job's latest, as in EventBatch
+    counted_out: dict[int, int] = field(default_factory=dict)  # by era and use: see `_count_out`
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -174,14 +176,23 @@ class Chronicle(Struct, array_like=True):
                 self.held_out[era.number] = gathered(self._held_out_in(era) + kept.portions, 1)
             samples = era.samples[Use.REPLAY], era.samples[Use.EVALUATION] + kept.held_out
             self.eras[at] = replace(era, samples=samples, steps=spanning(era.steps, kept.steps))
-        for number, use, gone in batch.forgot:  # or what is left of an era would stand for those too
-            era = self.eras[at := place_of(self.eras, number)]
-            used, held_out = (max(0, era.samples[each] - gone * (each == use)) for each in Use)
-            self.eras[at] = replace(era, samples=(used, held_out))
+        for forgot in batch.forgot:
+            self._count_out(forgot)
         for text in batch.troubles:
             self._note_trouble(text)
         if batch.misfits:
             self.misfits = tuple(dict.fromkeys(self.misfits + batch.misfits))[-MOST_TROUBLES:]
+
+    def _count_out(self, forgot: Forgot) -> None:
+        """Every stager that loads the files finds the same, so only the first word of that counts."""
+        era = self.eras[at := place_of(self.eras, forgot.era)]
+        key = era.number * len(Use) + forgot.use
+        if not (forgot.is_whole and self.counted_out.get(key) == forgot.edition):
+            used, held_out = (max(0, era.samples[use] - forgot.samples * (use == forgot.use)) for use in Use)
+            self.eras[at] = replace(era, samples=(used, held_out))
+            numbers = {each.number for each in self.eras}
+            self.counted_out = {k: n for k, n in self.counted_out.items() if k // len(Use) in numbers}
+            self.counted_out[key] = forgot.edition
 
     def _note_trouble(self, text: str) -> None:
         others = [each for each in self.troubles if each[1] != text]

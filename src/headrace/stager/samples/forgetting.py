@@ -6,8 +6,9 @@ It tells the leader of the edition only once no trainer at work here can still u
 """
 
 from headrace.core.messages.assignment import SampleOrders
-from headrace.core.stored.forgetting import ForgottenSteps
+from headrace.core.stored.forgetting import Forgot, ForgottenSteps
 from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import View
@@ -17,6 +18,7 @@ class Forgetter:
     def __init__(self, view: View, shuffler: Shuffler, trainers: Trainers) -> None:
         self._view, self._trainers = view, trainers
         self._buffer, self._eval_buffer = shuffler.buffer, shuffler.eval_buffer
+        self._reservoirs = self._buffer.reservoir, self._eval_buffer.reservoir
         self._swept = self._done = 0  # editions
         self._swept_at = -1  # the version
 
@@ -29,9 +31,16 @@ class Forgetter:
         self._buffer.forget(steps)
         self._eval_buffer.forget(steps)
         self._trainers.recall_batches(self._is_forgotten)
-        for reservoir in self._buffer.reservoir, self._eval_buffer.reservoir:
-            for era, samples in reservoir.forget(steps):
-                self._view.event_buffer.note_forgotten(era, reservoir.use, samples)
+        for reservoir in self._reservoirs:
+            self._count_out(reservoir, reservoir.forget(steps), is_whole=False)
+
+    def tick(self) -> None:
+        for reservoir in self._reservoirs:
+            self._count_out(reservoir, reservoir.take_turned_away(), is_whole=True)
+
+    def _count_out(self, reservoir: Reservoir, gone: list[tuple[int, int]], is_whole: bool) -> None:
+        for era, samples in gone:
+            self._view.event_buffer.note_forgotten(Forgot(era, reservoir.use, samples, self._swept, is_whole))
 
     def edition(self) -> int:
         """As in SampleStatus."""

@@ -43,6 +43,7 @@ class Reservoir:
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
         self.left_out: tuple[LeftOut, ...] = ()  # see past/outdated.py
         self.forgotten = ForgottenSteps()  # no block of those comes in
+        self._loaded: Counter[tuple[int, bool]] = Counter()  # by era, and by whether they were turned away
         self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
         self.latest_schemas: dict[str, bytes] = {}  # by kind, of those that `note_seen` brought
@@ -121,7 +122,7 @@ class Reservoir:
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
-        if block.is_in(self.forgotten):
+        if self.turns_away(block):
             return
         block.era = self._known(block.era)
         self.stratum(block.era).add(block)
@@ -149,6 +150,22 @@ class Reservoir:
         self.nbytes -= block.nbytes
         self.samples -= sum(hi - lo for lo, hi in block.seen)
         self.shapes.forget(block)
+
+    def turns_away(self, block: StoredBlock) -> bool:
+        is_forgotten = block.is_in(self.forgotten)
+        if self.is_loading and block.is_carried:
+            self._loaded[block.era, is_forgotten] += round(
+                block.worth * sum(hi - lo for lo, hi in block.seen)
+            )
+        return is_forgotten
+
+    def take_turned_away(self) -> list[tuple[int, int]]:
+        """Once loading is over: eras, each with about how many of all its samples are forgotten."""
+        if self.is_loading or not self._loaded:
+            return []
+        loaded, self._loaded = self._loaded, Counter()
+        shares = {era: n / (n + loaded[era, False]) for (era, is_gone), n in loaded.items() if is_gone and n}
+        return [(era, round(share * self.weight(place_of(self.eras, era)))) for era, share in shares.items()]
 
     def forget(self, steps: ForgottenSteps) -> list[tuple[int, int]]:
         """Returns eras, each with about how many of its samples those that went stood for."""

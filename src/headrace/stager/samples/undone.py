@@ -95,9 +95,9 @@ class UndoneSamples:
     def take(self, block: StoredBlock) -> None:
         """A block from a file. Each that is loaded has the same chance of the room, undone or not."""
         reservoir = self._reservoir
-        if block.is_in(reservoir.forgotten):
-            return
         reservoir.add(block)
+        if block not in reservoir:  # its step is forgotten
+            return
         if any(version in self._undone for version in set(block.uses[::3])):
             self.put(block, self._sort(block))
         while self._pool.blocks and reservoir.nbytes + self.nbytes > self._pool.capacity:

@@ -1,0 +1,202 @@
+"""Files as people save them: each gives the same steps and arrays, or a sentence that names the cause."""
+# ruff: noqa: E501
+
+import json
+from pathlib import Path
+
+import adios2
+import h5py
+import numpy as np
+import openpmd_api
+import pytest
+
+from headrace import HeadraceError
+from headrace.bridge.service import run_bridge
+from headrace.replay.service import Replay, ReplayOptions
+from headrace.replay.throttle import losses
+
+STEPS = [0, 5, 10]  # by their names, 10 sorts before 5
+U = np.arange(3 * 4 * 6, dtype="f4").reshape(3, 4, 6)
+KIND = '[kinds.k]\ntake = ["u"]\ntile = [2, 2]\ntarget_after = 5\n'
+TIMED, NUMBERED = KIND + 'scalars = ["t"]\n', 'step = "n"\n' + KIND
+
+
+@pytest.fixture(autouse=True)
+def here(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return tmp_path
+
+
+def read(*files, kinds=KIND, **options):
+    with open("kinds.toml", "w", newline="") as file:
+        file.write(kinds)
+
+    replay = Replay(ReplayOptions(files=list(files), declare=Path("kinds.toml"), **options))
+    return [(frame.step, replay.read(frame)["k"].fields) for frame in replay.series.frames()]
+
+
+def h5(name, attributes=(), options=(), **datasets):
+    with h5py.File(name, "a") as file:
+        file.attrs.update(attributes)
+        for key, values in datasets.items():
+            file.create_dataset(key, data=values, **dict(options))
+
+
+def each_step(save):
+    for step, u in zip(STEPS, U, strict=True):
+        save(step, u)
+
+
+def bp(name):
+    with adios2.Stream(name, "w") as stream:
+        for step, u in zip(STEPS, U, strict=True):
+            stream.begin_step()
+            stream.write("u", u, u.shape, [0, 0], u.shape)
+            stream.write("n", np.array(step))
+            stream.write("t", np.array(step / 2))
+            stream.end_step()
+
+
+def openpmd(name, encoding=None):
+    series = openpmd_api.Series(
+        name, openpmd_api.Access.create, json.dumps({"iteration_encoding": encoding} if encoding else {})
+    )
+
+    def save(step, u):
+        iteration = series.write_iterations()[step]
+        iteration.set_attribute("t", step / 2)
+        iteration.meshes["u"].set_attribute("fine", np.array([0.5], np.longdouble))
+        iteration.meshes["u"].reset_dataset(openpmd_api.Dataset(u.dtype, u.shape))
+        iteration.meshes["u"].store_chunk(u)
+        iteration.close()
+
+    each_step(save)
+    series.close()
+
+
+def linked():
+    each_step(lambda step, u: h5(f"part{step}.h5", u=u))
+    with h5py.File("all.h5", "w") as file:
+        for step in STEPS:
+            file[f"out/{step}/u"] = h5py.ExternalLink(f"part{step}.h5", "u")
+        file["out/loop"] = file["out"]
+
+
+def records():
+    table = np.zeros(U.shape, [("u", ">f4"), ("other", "i2")])
+    table["u"] = U
+    np.save("a.npy", table)
+
+
+AXIS, FIVES = {"step_axis": 0, "every": 5}, {"every": 5}
+T = np.array(STEPS) / 2
+WAYS = {
+    "an attribute for the time": (lambda: each_step(lambda s, u: h5(f"a{s}.h5", {"t": s / 2, "by": "me"}, u=u)), ["a%T.h5"], {"kinds": TIMED}),
+    "padded, and a time of one cell": (lambda: each_step(lambda s, u: h5(f"a [1] {s:04}.HDF", u=u, t=[s / 2])), ["./a [1] %04T.HDF"], {"kinds": TIMED}),
+    "big-endian and compressed": (lambda: h5("a.h5", (), {"compression": "gzip"}, u=U.astype(">f4"), t=T, x=np.ones(4)), ["a.h5"], AXIS | {"kinds": TIMED}),
+    "steps last": (lambda: h5("a.nc", u=np.moveaxis(U, 0, -1), n=np.array(STEPS, float)), ["a.nc"], {"step_axis": -1, "kinds": NUMBERED}),
+    "steps in the middle": (lambda: h5("a.h5", u=np.moveaxis(U, 0, 1)), ["a.h5"], FIVES | {"step_axis": 1}),
+    "a job to a file": (lambda: (h5("b.h5", u=U[:2], n=STEPS[:2]), h5("a.h5", u=U[2:], n=STEPS[2:])), ["*.h5"], {"step_axis": 0, "kinds": NUMBERED}),
+    "named in any way": (lambda: each_step(lambda s, u: h5(f"{99 - s}.h5", {"n": s}, u=u)), ["*.h5"], {"kinds": NUMBERED}),
+    "groups": (lambda: each_step(lambda s, u: h5("a.h5", **{f"s{s}/u": u, f"s{s}/t": s / 2})), ["a.h5"], {"group": "s%T", "kinds": TIMED}),
+    "numbered datasets": (lambda: each_step(lambda s, u: h5("a.h5", **{f"f/u_{s}": u})), ["a.h5"], {"group": "/f/u_%T"}),
+    "links": (linked, ["all.h5"], {"group": "out/%T"}),
+    "npy in Fortran's order": (lambda: np.save("u.npy", np.asfortranarray(U)), ["u.npy"], AXIS),
+    "npy by field": (lambda: each_step(lambda s, u: (np.save(f"u_{s}", u), np.save(f"t_{s}", s / 2))), ["u_%T.npy", "t_%T.npy"], {"kinds": TIMED}),
+    "npy of records": (records, ["a.npy"], AXIS | {"kinds": KIND.replace('"u"]', '"a/u"]\nrename = {"a/u" = "u"}')}),
+    "npz": (lambda: np.savez_compressed("a", u=U, t=T, note="text", inputs={"a": 1}), ["a.npz"], AXIS | {"kinds": TIMED}),
+    "kinds from Notepad": (lambda: np.savez("a", u=U), ["a.npz"], AXIS | {"kinds": "\ufeff" + KIND.replace("\n", "\r\n")}),
+    "BP, counted": (lambda: bp("a.bp"), ["a.bp/"], FIVES | {"kinds": TIMED}),
+    "BP, numbered": (lambda: bp("a.bp"), ["a.bp"], {"kinds": NUMBERED}),
+    "openPMD by file": (lambda: openpmd("a_%T.h5"), ["a_%T.h5"], {"kinds": TIMED}),
+    "openPMD by group": (lambda: openpmd("a.json"), ["a.json"], {}),
+    "openPMD by variable": (lambda: openpmd("a.bp5", "variable_based"), ["a.bp5"], {"kinds": TIMED}),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_every_way_of_saving_gives_the_same(way):
+    save, files, options = WAYS[way]
+    save()
+    found = read(*files, **options)
+    assert [step for step, _ in found] == STEPS
+    for (step, fields), u in zip(found, U, strict=True):
+        assert fields["u"].dtype == u.dtype and np.array_equal(fields["u"], u)
+        assert fields.keys() == {"u"} if options.get("kinds") != TIMED else fields["t"] == step / 2
+
+
+def cut_short(name):
+    with open(name, "r+b") as file:
+        file.truncate(file.seek(0, 2) - 40)
+
+
+def packed():
+    h5("a.nc", u=U.astype("i2"))
+    with h5py.File("a.nc", "a") as file:
+        file["u"].attrs["scale_factor"] = 0.1
+
+
+def by_step():
+    each_step(lambda step, u: h5(f"run2_{step}.h5", u=u))
+
+
+REFUSED = {
+    r"does not say what a step is: if the number in its name is, give run2_%T.h5": (by_step, ["*.h5"], {}),
+    "give --step-axis": (lambda: np.save("u.npy", U), ["u.npy"], {}),
+    "There is no file b%T.h5": (by_step, ["b%T.h5"], {}),
+    "leave --every out": (by_step, ["run2_%T.h5"], FIVES),
+    "Both run2_0?5.h5 and run2_0?5.h5 reach step 5": (lambda: (by_step(), h5("run2_05.h5", u=U[0])), ["run2_%T.h5"], {}),
+    "reach step 0: set `step`": (lambda: (h5("a.h5", u=U), h5("b.h5", u=U)), ["*.h5"], AXIS),
+    "have the steps 0, 1, 2: `target_after` counts in those": (lambda: h5("a.h5", u=U), ["a.h5"], {"step_axis": 0}),
+    r"same steps along axis 0: 'u \(3, 4, 6\)', 'x \(4,\)'": (lambda: h5("a.h5", u=U, x=np.ones(4)), ["a.h5"], AXIS | {"kinds": "[kinds.k]"}),
+    "'n' is 2.5": (lambda: h5("a.h5", u=U, n=T), ["a.h5"], {"step_axis": 0, "kinds": NUMBERED}),
+    "step 5 twice": (lambda: h5("a.h5", u=U, n=[0, 5, 5]), ["a.h5"], {"step_axis": 0, "kinds": NUMBERED}),
+    "has no number 't'": (by_step, ["run2_%T.h5"], {"kinds": TIMED}),
+    "lacks 'u' and has 'v'": (lambda: (by_step(), h5("run2_15.h5", v=U[0])), ["run2_%T.h5"], {}),
+    "only one has step 5": (lambda: (by_step(), np.save("v_0", U[0]), np.save("v_10", U[0])), ["run2_%T.h5", "v_%T.npy"], {}),
+    "Two of the files have 'u'": (lambda: (by_step(), each_step(lambda s, u: np.save(f"u_{s}", u))), ["run2_%T.h5", "u_%T.npy"], {}),
+    "Cannot read run2_5.h5 .*truncated": (lambda: (by_step(), cut_short("run2_5.h5")), ["run2_%T.h5"], {}),
+    "Cannot read u.npy": (lambda: (np.save("u", U), cut_short("u.npy")), ["u.npy"], AXIS),
+    "packed with a scale_factor": (packed, ["a.nc"], AXIS),
+    "none of the formats": (lambda: np.savetxt("u.csv", U[0]), ["u.csv"], {}),
+    "is a directory, with 'kinds.toml'": (lambda: None, ["."], {}),
+    "has steps of its own": (lambda: bp("a.bp"), ["a.bp"], AXIS),
+    "no group like 'step%T', but 's0'": (lambda: h5("a.h5", **{"s0/u": U[0]}), ["a.h5"], {"group": "step%T"}),
+    "unknown field `tiles`": (by_step, ["run2_%T.h5"], {"kinds": KIND.replace("tile", "tiles")}),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("sentence", REFUSED)
+def test_what_is_ambiguous_or_broken_gets_a_sentence(sentence):
+    save, files, options = REFUSED[sentence]
+    save()
+    with pytest.raises(HeadraceError, match=sentence):
+        read(*files, **options)
+
+
+def test_each_rank_may_have_its_own_files_and_origin(monkeypatch):
+    monkeypatch.setenv("HEADRACE_RANK", "1")
+    monkeypatch.setenv("HEADRACE_RANKS", "2")
+    h5("r1.h5", {"corner": [4, 0]}, u=U)
+    with pytest.raises(HeadraceError, match="Several ranks would each put all"):
+        read("r1.h5", **AXIS)
+    read("r{rank}.h5", kinds=KIND + 'domain = [8, 6]\norigin = "corner"', **AXIS)
+    replay = Replay(ReplayOptions(files=["r{rank}.h5"], declare=Path("kinds.toml"), **AXIS))
+    assert {replay.read(frame)["k"].declared.origin for frame in replay.series.frames()} == {(4, 0)}
+
+
+@pytest.mark.parametrize("name", ["run2_5.h5", "run2_%T.h5", "a.bp"])
+def test_a_bridge_that_is_given_a_file_points_here(name):
+    by_step()
+    bp("a.bp")
+    with pytest.raises(HeadraceError, match=f"use `headrace replay {name} --declare kinds.toml`"):
+        run_bridge(name, Path("kinds.toml"), None, None, None, None, None)
+
+
+def test_only_new_losses_fail_a_replay_that_is_to_lose_nothing():
+    def status(**dropped):
+        return {"samples": {"dropped": dropped}}
+
+    before = status(thinned=4, lost=None)
+    assert losses(before, status(thinned=4, lost=7, no_target=9, skipped=1)) == []
+    assert losses(before, status(thinned=5, lost=None, link_lost=None)) == ["thinned", "link_lost"]
