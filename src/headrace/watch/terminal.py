@@ -119,7 +119,8 @@ def _rewinds(seen: Overview) -> Iterator[Text]:
         (first, last), member = rewind["steps"], rewind["member"] if seen.get("members") else None
         who, option = ("", "") if member is None else (f"member {member} ", f" --member {member}")
         command = f"headrace forget {shlex.quote(seen['run'])} --steps {first}-{last}{option}"
-        yield Text(f"{who}went back from step {last} to {first}. If those steps were bad: {command}")
+        yield Text(f"{who}went back from step {last} to {first}. If those steps were bad:")
+        yield Text(f"  {command}")
 
 
 def _forgotten(seen: Overview) -> Iterator[Text]:
