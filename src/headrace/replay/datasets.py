@@ -99,6 +99,7 @@ def _members(name: str, values: Any) -> list[tuple[str, Dataset]]:
 
 
 def _reader(layout: Layout, path: Path, found: Mapping[str, Dataset]) -> Reader:
+    numbers: list[int | None]
     if layout.group:
         pattern = layout.group.strip("/")
         depth, by_group = pattern.count("/") + 1, dict[str, dict[str, Dataset]]()

@@ -82,13 +82,13 @@ class AsProducer:
         if not all(-len(shape) <= axis < len(shape) for axis in axes) or options["origin"] is not None:
             raise ValueError(f"With `domain = true`, give no `origin`, and only axes that {shape} has.")
         options["domain"] = domain = tuple(shape[axis] for axis in axes)
-        options["tile"], options["origin"] = tile or domain, [0] * len(domain)
+        options["tile"], options["origin"] = tile or domain, (origin := [0] * len(domain))
         if self._share.ranks == 1:
             return None
         if axes[0] % len(shape):
             raise ValueError("Ranks share the arrays' first axis, which is not the mesh's: replay with one.")
         rows = self._share.rows(shape[0], options["coarsen"], overlap=False)
-        options["origin"][0] = rows.start
+        origin[0] = rows.start
         return np.arange(rows.start, rows.stop)
 
     def _renamed(self, fields: dict[str, Values]) -> dict[str, Values]:
