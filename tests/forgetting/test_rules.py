@@ -14,7 +14,7 @@ from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.forget_notes import read_notes, write_note
 from headrace.core.stored.forgetting import Forgetting, Forgot, ForgottenSteps, LifeNews, Recanted
 from headrace.core.stored.records import RankOpened
-from headrace.protocol.log.forgetting import ForgettingBook, Rewinds
+from headrace.protocol.log.forgetting import ForgettingBook, RewindBook
 from headrace.protocol.log.past import Chronicle
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
@@ -75,7 +75,7 @@ def test_a_ranks_call_covers_its_past_and_not_its_future(is_numbered):
 
 
 def test_rewinds_are_told_by_member_also_through_a_new_feeder():
-    rewinds = Rewinds()
+    rewinds = RewindBook()
 
     def tell(feeder, *puts):
         feeder.ensemble = (2, 0)

@@ -10,7 +10,7 @@ from headrace.protocol.log.forgetting import ForgettingBook
 from headrace.protocol.run.membership import Membership
 
 
-class Forgetter:
+class ForgettingDesk:
     def __init__(
         self, writer: LogWriter, membership: Membership, noted: Callable[[], list[Forgetting]]
     ) -> None:

@@ -39,7 +39,7 @@ from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
-from headrace.keeper.forgetting import Forgetter
+from headrace.keeper.forgetting import ForgettingDesk
 from headrace.keeper.gap_watch import GapWatch
 from headrace.keeper.guide import Guide
 from headrace.keeper.log_writer import LogWriter
@@ -265,7 +265,7 @@ class Leader:
         self._clearance = Clearance(now.awake)
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
-        self._forgetter = Forgetter(writer, membership, noted_orders)
+        self._forgetter = ForgettingDesk(writer, membership, noted_orders)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published

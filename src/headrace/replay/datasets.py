@@ -46,7 +46,7 @@ class Dataset:
 
 
 @dataclass(frozen=True)
-class Layout:
+class StepLayout:
     """Where a file has its steps: along an axis, in numbered groups, or else only one."""
 
     settings: ReplaySettings
@@ -55,7 +55,7 @@ class Layout:
 
 
 @contextmanager
-def open_hdf5(layout: Layout, path: Path) -> Iterator[Reader]:
+def open_hdf5(layout: StepLayout, path: Path) -> Iterator[Reader]:
     h5py, found = library("h5py", path), dict[str, Dataset]()
 
     def visit(name: str, node: Any, above: tuple[Any, ...]) -> None:
@@ -75,7 +75,7 @@ def open_hdf5(layout: Layout, path: Path) -> Iterator[Reader]:
 
 
 @contextmanager
-def open_npz(layout: Layout, path: Path) -> Iterator[Reader]:
+def open_npz(layout: StepLayout, path: Path) -> Iterator[Reader]:
     found: dict[str, Dataset] = {}
     with np.load(path) as file:
         for name in file:
@@ -88,7 +88,7 @@ def open_npz(layout: Layout, path: Path) -> Iterator[Reader]:
 
 
 @contextmanager
-def open_npy(layout: Layout, name: str, path: Path) -> Iterator[Reader]:
+def open_npy(layout: StepLayout, name: str, path: Path) -> Iterator[Reader]:
     yield _reader(layout, path, dict(_members(name, np.load(path, mmap_mode="r"))))
 
 
@@ -98,7 +98,7 @@ def _members(name: str, values: Any) -> list[tuple[str, Dataset]]:
     return [(name, Dataset(values))]
 
 
-def _reader(layout: Layout, path: Path, found: Mapping[str, Dataset]) -> Reader:
+def _reader(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> Reader:
     numbers: list[int | None]
     if layout.group:
         pattern = layout.group.strip("/")
@@ -131,7 +131,7 @@ def name_of(pattern: str) -> str:
     return STEP_MARK.sub("", pattern.rpartition("/")[2]).strip("_-. ") or "data"
 
 
-def _count_steps(layout: Layout, path: Path, found: Mapping[str, Dataset]) -> int:
+def _count_steps(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> int:
     axis, wanted = layout.axis or 0, [name for kind in layout.settings.kinds.values() for name in kind.take]
     takes_all = not all(kind.take for kind in layout.settings.kinds.values())
     arrays = _arrays_among(layout, found)
@@ -151,7 +151,7 @@ def _count_steps(layout: Layout, path: Path, found: Mapping[str, Dataset]) -> in
     return counts.pop()
 
 
-def _arrays_among(layout: Layout, found: Mapping[str, Dataset]) -> list[str]:
+def _arrays_among(layout: StepLayout, found: Mapping[str, Dataset]) -> list[str]:
     settings = layout.settings
     origins = (each.origin.strip("/") for each in settings.declared.values() if isinstance(each.origin, str))
     others = {settings.step, *settings.bridge.scalars, *origins}
@@ -161,7 +161,7 @@ def _arrays_among(layout: Layout, found: Mapping[str, Dataset]) -> list[str]:
 
 @dataclass(frozen=True)
 class SavedStep:
-    layout: Layout
+    layout: StepLayout
     path: Path
     found: Mapping[str, Dataset]
     place: int | None = None  # along the axis of steps

@@ -17,7 +17,7 @@ from headrace.ring.declaration import Declaration
 AS_IN_DECLARE = ("tile", "halo", "ghosts", "periodic", "edge", "bunch", "target_after", "targets")
 
 
-class Put(NamedTuple):
+class ReadPut(NamedTuple):
     declared: Declaration
     fields: dict[str, Values]
     layout: tuple[int, ...] = ()
@@ -40,9 +40,9 @@ class AsBridge:
     def __init__(self, name: str, kind: Kind, share: RowShare) -> None:
         self._intake = Intake(name, kind, share)
 
-    def read(self, frame: Frame) -> Put | None:
+    def read(self, frame: Frame) -> ReadPut | None:
         load = self._intake.read(frame)
-        return load and Put(load.declared, load.fields, (0, *load.layout))
+        return load and ReadPut(load.declared, load.fields, (0, *load.layout))
 
 
 class AsProducer:
@@ -54,7 +54,7 @@ class AsProducer:
                 "its own files by {rank} in their name, or set `domain = true`."
             )
 
-    def read(self, frame: Frame) -> Put | None:
+    def read(self, frame: Frame) -> ReadPut | None:
         kind = self._kind
         if not (arrays := frame.arrays(kind)):
             return None
@@ -73,7 +73,7 @@ class AsProducer:
             fields[name] = np.asarray(frame.scalar(name))
             if fields[name].shape:
                 raise ValueError(f"Name only single numbers in `scalars`: {name!r} has {fields[name].size}.")
-        return Put(declaration.declare(**options), self._renamed(fields))
+        return ReadPut(declaration.declare(**options), self._renamed(fields))
 
     def _share_domain(self, shape: tuple[int, ...], options: dict[str, Any]) -> Any:
         """Puts the arrays' own size in `options`. Returns this rank's rows, or None for all."""

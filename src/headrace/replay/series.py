@@ -20,7 +20,7 @@ from headrace.bridge.arrays import Array, Frame, choose, listed
 from headrace.bridge.settings import Kind
 from headrace.core.errors import HeadraceError
 from headrace.replay import datasets, streams
-from headrace.replay.datasets import Layout
+from headrace.replay.datasets import StepLayout
 from headrace.replay.files import STEP_MARK, Format, library, marked, reading
 
 FORMATS = "openPMD, HDF5, ADIOS2 BP, .npy or .npz"
@@ -33,7 +33,7 @@ class SavedFile(NamedTuple):
 
 
 class Series:
-    def __init__(self, patterns: list[str], layout: Layout, every: int | None) -> None:
+    def __init__(self, patterns: list[str], layout: StepLayout, every: int | None) -> None:
         """`every` is the simulation's steps from one saved step to the next, where they are only counted."""
         self._layout, self._every, self._has_counted = layout, every, False
         by_name: dict[str, list[SavedFile]] = {}
@@ -123,7 +123,7 @@ def _paths(pattern: str) -> list[tuple[int | None, Path]]:
     return found
 
 
-def _format_of(path: Path, stem: str, layout: Layout) -> Format:
+def _format_of(path: Path, stem: str, layout: StepLayout) -> Format:
     openpmd = Format(partial(streams.open_openpmd, layout.settings), is_stream=True)
     if path.is_dir():
         if not (path / "md.idx").exists():

@@ -17,9 +17,9 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.run import Run
 from headrace.producer.producer import RANK_VARIABLES, Producer, _number_in
 from headrace.replay import throttle
-from headrace.replay.datasets import Layout
+from headrace.replay.datasets import StepLayout
 from headrace.replay.files import STEP_MARK, reading
-from headrace.replay.putting import AsBridge, AsProducer, Put
+from headrace.replay.putting import AsBridge, AsProducer, ReadPut
 from headrace.replay.series import Series
 from headrace.replay.settings import Declared, ReplaySettings
 
@@ -57,7 +57,7 @@ class Replay:
             raise HeadraceError(f"This is rank {rank}: set HEADRACE_RANKS to how many share the files.")
         member = os.environ.get(MEMBER_VARIABLE, "0")
         patterns = [each.replace(RANK_MARK, str(rank)).replace(MEMBER_MARK, member) for each in options.files]
-        self.series = Series(patterns, Layout(settings, options.step_axis, options.group), options.every)
+        self.series = Series(patterns, StepLayout(settings, options.step_axis, options.group), options.every)
         if options.epochs > 1 and self.series.steps[0] >= self.series.steps[-1]:
             raise HeadraceError("These files end at no later step than they begin: leave --epochs out.")
         self._scalars = settings.bridge.scalars
@@ -71,7 +71,7 @@ class Replay:
             for name, kind in settings.kinds.items()
         }
 
-    def read(self, frame: Frame) -> dict[str, Put]:
+    def read(self, frame: Frame) -> dict[str, ReadPut]:
         own = {
             name: value for name, value in frame.attributes.items() if name.strip("/") not in self._scalars
         }
@@ -87,7 +87,7 @@ class Replay:
         if options.lose_nothing:
             throttle.check_settings(run)
         with Producer(options.run_dir) as out:
-            brake = options.lose_nothing and throttle.Throttle(run, out, self._ranks, self._window_steps)
+            brake = options.lose_nothing and throttle.Brake(run, out, self._ranks, self._window_steps)
             due_at, reserved = time.monotonic(), 0
             for frame in (frame for _ in range(options.epochs) for frame in self.series.frames()):
                 puts = self.read(frame)

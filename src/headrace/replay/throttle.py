@@ -47,7 +47,7 @@ def losses(before: Mapping[str, Any], now: Mapping[str, Any]) -> list[str]:
     ]
 
 
-class Throttle:
+class Brake:
     def __init__(self, run: Run, out: Producer, ranks: int, window_steps: int) -> None:
         """The puts of the last `window_steps` steps cannot settle, since they wait for their targets."""
         self._run, self._writer, self._ranks, self._window_steps = run, out._rank.writer, ranks, window_steps

@@ -20,7 +20,7 @@ MOST_STARTS = 1 << 16
 MOST_SHOWN, MOST_MEMBERS = 16, 256
 
 
-class Rewinds(Struct, array_like=True):
+class RewindBook(Struct, array_like=True):
     latest: list[tuple[int, int, int]] = field(default_factory=list)  # member, first and last step
     # The latest step of each member's first rank. A feeder knows its own ranks', unless it is new.
     reached: dict[int, int] = field(default_factory=dict)

@@ -41,7 +41,7 @@ from headrace.core.stored.records import (
     scores_in,
 )
 from headrace.core.stored.undoing import Undone
-from headrace.protocol.log.forgetting import ForgettingBook, Rewinds
+from headrace.protocol.log.forgetting import ForgettingBook, RewindBook
 from headrace.protocol.log.grades import Grades
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
@@ -208,7 +208,7 @@ class LogState(Struct):
     training_on_updates: int = 0  # since `training_on_from`, undone ones too
     training_on_s: float = 0.0  # in which those were made
     left_with: int = -1  # the latest version with which a trainer chose to leave, while training on was owed
-    rewinds: Rewinds = field(default_factory=Rewinds)
+    rewinds: RewindBook = field(default_factory=RewindBook)
     forgetting: ForgettingBook = field(default_factory=ForgettingBook)
     grades: Grades = field(default_factory=Grades)
     relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
