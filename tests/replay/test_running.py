@@ -102,7 +102,9 @@ series = io.Series(sys.argv[1], io.Access.create_linear)
 for step in range(0, 30, 10):
     iteration, random = series.snapshots()[step], np.random.default_rng(step)
     iteration.time, iteration.dt = step / 4, 0.25
-    iteration.meshes["E"].grid_spacing = [0.5, 0.25]
+    mesh = iteration.meshes["E"]
+    mesh.grid_spacing, mesh.grid_global_offset, mesh.axis_labels = [0.5, 0.25], [0.0, 1.0], ["x", "y"]
+    mesh["x"].position, mesh["y"].position = [0.0, 0.5], [0.5, 0.0]
     def store(component, values):
         component.reset_dataset(io.Dataset(values.dtype, values.shape)); component.store_chunk(values)
         component.unit_SI = 2.0
@@ -130,7 +132,11 @@ def test_saved_openpmd_gives_the_samples_that_a_bridge_gave(tmp_path):
     )
     writer = [sys.executable, "-c", WRITER.replace("create_linear", "create_linear, sys.argv[2]")]
     options = json.dumps(
-        {"adios2": {"engine": {"parameters": {"NetworkInterface": "lo", "QueueLimit": "0"}}}}
+        {
+            "adios2": {
+                "engine": {"parameters": {"NetworkInterface": "lo", "QueueLimit": "0", "MarshalMethod": "BP"}}
+            }
+        }
     )
     stream = f"{tmp_path}/live.sst"
     live = samples_from(

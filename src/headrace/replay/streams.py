@@ -15,6 +15,9 @@ from headrace.core.errors import HeadraceError
 from headrace.replay.files import Reader, library, reading
 from headrace.replay.settings import ReplaySettings
 
+# HDF5 gives one of these as a single value if it has only one.
+VECTORS = ("axisLabels", "gridGlobalOffset", "gridSpacing", "position")
+
 
 @contextmanager
 def _bp_steps(path: Path) -> Iterator[Iterator[Any]]:
@@ -112,6 +115,8 @@ class Iteration:
         for name in set(holder.attributes).difference(leaving_out, ("value", "shape")):
             value, dtype = holder.get_attribute(name), holder.attribute_dtypes[name]
             dtype = np.float64 if dtype == np.longdouble else dtype  # as a bridge reads it
+            if name in VECTORS and not np.ndim(value):
+                value = [value]
             is_number = np.asarray(value).dtype.kind in "biufc"
             self._attributes[f"{owner}/{name}"] = np.asarray(value, dtype)[()] if is_number else value
             self.owners[owner].append(f"{owner}/{name}")
