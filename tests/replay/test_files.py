@@ -162,6 +162,7 @@ REFUSED = {
     "is a directory, with 'kinds.toml'": (lambda: None, ["."], {}),
     "has steps of its own": (lambda: bp("a.bp"), ["a.bp"], AXIS),
     "no group like 'step%T', but 's0'": (lambda: h5("a.h5", **{"s0/u": U[0]}), ["a.h5"], {"group": "step%T"}),
+    "cannot take `max_weight`": (by_step, ["run2_%T.h5"], {"kinds": KIND + "max_weight = 4"}),
     "unknown field `tiles`": (by_step, ["run2_%T.h5"], {"kinds": KIND.replace("tile", "tiles")}),
 }  # fmt: skip
 

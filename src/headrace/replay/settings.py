@@ -10,6 +10,8 @@ from msgspec import Meta, Struct
 from headrace.bridge.settings import COUNT, BridgeSettings, Kind, Positive
 from headrace.core.errors import HeadraceError
 
+NOT_REPLAYED = ("shared", "max_weight", "particles")
+
 
 class Declared(Struct, forbid_unknown_fields=True, frozen=True):
     """What only a `Producer` can say of a kind."""
@@ -35,6 +37,8 @@ class ReplaySettings(Struct, frozen=True):
         try:
             content = tomllib.loads(path.read_text("utf-8-sig"))
             kinds = msgspec.convert(content, _Kinds).kinds
+            if unplayed := [key for kind in kinds.values() for key in NOT_REPLAYED if key in kind]:
+                raise ValueError(f"a replay cannot take `{unplayed[0]}`, so read those files with a Producer")
             own = {
                 name: {key: kind.pop(key) for key in Declared.__struct_fields__ if key in kind}
                 for name, kind in kinds.items()
