@@ -26,7 +26,7 @@ def _bp_steps(path: Path) -> Iterator[Iterator[Any]]:
 
     def steps() -> Iterator[Step]:
         while engine.BeginStep(adios.StepMode.Read, 0.0) == adios.StepStatus.OK:
-            yield Step(io, engine)
+            yield Step(io, engine, empties_lists=False)
             engine.EndStep()
 
     io = (owner := adios.ADIOS()).DeclareIO("replay")
@@ -139,7 +139,7 @@ class Iteration:
         from headrace.bridge.step import _plain
 
         return {
-            name.rpartition("/")[2]: _plain(self._attributes[name]) for name in self.owners.get(owner, ())
+            name.rpartition("/")[2]: _plain(self._attributes[name], "") for name in self.owners.get(owner, ())
         }
 
     def array(self, name: str) -> Array:
