@@ -51,3 +51,4 @@ Saved files are not rewritten: they may be on other machines' disks.
 
 `tests/forgetting/`, the simulator's seeds from 9,600,000, and `python -m check --faults forgetting`.
 The one violation in the simulator's first seeds was the checker's: it took the latest version from a list that lacks a retrain's first weights.
+Five runs of the check, of 12 to 50 s of faults each, met resumes, retrains, a team in an ensemble, an attached run and whole fields, with no violation.

@@ -37,3 +37,5 @@ It needs `stock = "memory"`, because the default thins a stock that is larger th
 
 The trainer leads a process group, so the launcher makes that the terminal's foreground and stays silent. Three things would have ended a long pause: the launcher's watch for hangs, the keepers' `wait_for_trainer_s`, and a restart.
 All are off under `--debug`. The drain already waits for a trainer that is alive.
+
+A pause of 305 s at a `breakpoint()`, on a pty with the default settings, lost nothing: every pair was used, and no version was undone.

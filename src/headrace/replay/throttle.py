@@ -15,7 +15,7 @@ from headrace.core.settings.config import MB
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Reason
 from headrace.producer.producer import Producer
-from headrace.producer.rank import Receipt
+from headrace.producer.receipt import Receipt
 
 FULL, UNDER_WAY = 0.3, 0.15  # of a stager's buffer. From a half on, stagers hand no samples over.
 MOST_PUTS, MOST_BYTES, PUT_OVERHEAD_BYTES = 512, 256 * MB, 4096
