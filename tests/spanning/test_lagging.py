@@ -10,7 +10,7 @@ import pytest
 
 from headrace.core.messages import FeederAssignment
 from headrace.core.settings.config import Config
-from headrace.core.stored.records import Held, Phase
+from headrace.core.stored.records import Held, Phase, Reason
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.outlets import share_out
 from headrace.producer.budget import Stopwatch
@@ -137,6 +137,19 @@ def test_a_put_that_is_half_sent_goes_on_with_the_copies(name, monkeypatch):
         for source in feeder.sources:
             source.reader._ring.data[:] = 0
     assert set(play.finish()) - {"no_target"} == {"sent"}
+
+
+def test_a_target_that_was_never_copied_is_not_blamed_on_the_lag():
+    play = Play(Case(whole(32, 32) | {"target_after": 1}, (1, 1), ranks=1, nodes=1))
+    feeder, rank = play.nodes.feeders[0], play.ranks[0]
+    play.put(0)
+    rank._copier.copy_whole = lambda *_: (Reason.DEADLINE, 0.0)
+    play.put(1)
+    feeder.sources[0].read()
+    move_out(play)
+    assert not feeder.spanning.drop(Reason.LAGGED, feeder.sources[0].reader, inf)
+    play.nodes.run(1.0)
+    assert play.nodes.fates()[0] == {"piece_dropped": 1}
 
 
 def test_to_an_heir_the_copied_samples_were_with_the_feeder_that_died():

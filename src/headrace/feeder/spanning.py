@@ -190,7 +190,8 @@ class Spanning:
             first, held = assembly.first, assembly.held
             if held.reader is ring and held.put_at < put_before:
                 own = (c for c in first.targets if isinstance(c, WholeCopy) and c.put.rank == first.put.rank)
-                if held.is_in_ring or any(copy.is_in_ring and copy.put_at < put_before for copy in own):
+                boxes = (copy for copy in own if copy.is_in_ring and isinstance(copy.arrays, Arrays))
+                if held.is_in_ring or any(copy.put_at < put_before for copy in boxes):
                     dropped += held.unsent
                     self._refuse(assembly, reason)
         for loans in self._loans.values():
