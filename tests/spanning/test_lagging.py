@@ -139,11 +139,11 @@ def test_a_put_that_is_half_sent_goes_on_with_the_copies(name, monkeypatch):
     assert set(play.finish()) - {"no_target"} == {"sent"}
 
 
-def test_a_target_that_was_never_copied_is_not_blamed_on_the_lag():
+def test_a_target_that_was_never_copied_is_not_blamed_on_the_lag(monkeypatch):
     play = Play(Case(whole(32, 32) | {"target_after": 1}, (1, 1), ranks=1, nodes=1))
-    feeder, rank = play.nodes.feeders[0], play.ranks[0]
+    feeder = play.nodes.feeders[0]
     play.put(0)
-    rank._copier.copy_whole = lambda *_: (Reason.DEADLINE, 0.0)
+    monkeypatch.setattr("headrace.producer.copier.Copier.copy_whole", lambda *_: (Reason.DEADLINE, 0.0))
     play.put(1)
     feeder.sources[0].read()
     move_out(play)
