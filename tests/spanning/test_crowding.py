@@ -97,3 +97,17 @@ def test_runs_share_what_the_rings_leave_of_the_nodes_memory():
     touched = sum(source.reader.touched_bytes for source in node.sources)
     feeder.count_runs = lambda: 2
     assert touched and feeder.spanning.room_bytes() == (empty - touched) / 2
+
+
+@pytest.mark.parametrize(("slow_s", "lag", "moves"), [(0.5, 8, 7), (1.0, 0, 7), (1.0, 8, 0)])
+def test_a_slow_lender_whose_rank_lags_and_whose_boxes_move_costs_nothing(slow_s, lag, moves):
+    case = Case(whole(32, 32, **PAIR), (3, 1), ranks=3, nodes=3, moves_every=moves)
+    play = Play(case, Config(simulation=SimulationSettings(ranks=3)), ring_bytes=16 * MB, slots=4096)
+    play.steps(range(2), 0.5)
+    play.nodes.network.slow["sim-0"] = slow_s
+    for step in range(2, 80 + lag):
+        play.put(step, (1, 2) if step < 80 else ())
+        play.put(step - lag, (0,) if step - lag >= 2 else ())
+        play.nodes.run(0.2)
+    play.nodes.run(200)
+    assert play.finish() == {"sent": 79, "no_target": 1}

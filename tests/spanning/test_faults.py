@@ -166,6 +166,16 @@ def test_a_box_that_was_not_copied_drops_what_spans_it_at_once_and_nothing_else(
     assert nodes.sentences == []
 
 
+def test_a_box_that_was_not_copied_is_the_reason_though_the_atlas_cannot_say_whom_to_ask():
+    nodes, declared = Nodes(2), tiles((60,), (30,), halo=1, edge="repeat")
+    ranks = [nodes.rank(n, n, ring_bytes=(1 << 20, 1024)[n], **declared) for n in range(2)]
+    for rank in ranks:
+        assert rank.put(0, KIND, {"origin": (30 * rank.rank,), "u": np.zeros((30, 4096))}).kept != rank.rank
+        rank.close("finished")
+    nodes.run(3 * nodes.patience_s)
+    assert nodes.totals() == {"piece_dropped": 1, "ring_full": 1}
+
+
 def test_a_stop_that_reaches_a_lender_first_is_the_reason():
     play = Play(replace(TILES, declared=tiles((32, 32), (8, 8), halo=1, periodic=True)))
     owner = max(range(4), key=lambda n: len(cases.calls(play.case, n, 0, 0)[0].owned))

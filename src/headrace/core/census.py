@@ -109,6 +109,8 @@ class Census:
         )
         mark.reached = 0 if mark.is_beginning else min(lending.reached for lending in lendings)
         self.most_lenders = max(self.most_lenders, len(lendings))
+        tallied = [range(*steps) for lending in lendings for steps in lending.tallied]
+        mark.uncopied = [step for step, parts in by_step.items() if _is_partly_copied(step, parts, tallied)]
         short_since, self._short_since = self._short_since, {}
         below, is_held_up = mark.below, False
         for step, parts in sorted(by_step.items()):
@@ -121,7 +123,7 @@ class Census:
                 if step >= mark.reached:
                     break
                 self._short_since[step] = since = short_since.get(step, now)
-                is_hopeless = any(first <= step < stop for each in lendings for first, stop in each.tallied)
+                is_hopeless = any(step in steps for steps in tallied)
                 if now < since + patience_s and not is_hopeless:
                     is_held_up = True
                     continue
@@ -151,6 +153,11 @@ class Census:
                     "so the box may just be late."
                 )
             self.mark.misfits = [*self.mark.misfits, sentence[:LONGEST_SENTENCE]]
+
+
+def _is_partly_copied(step: int, parts: list[tuple[Lending, StepBoxes]], tallied: list[range]) -> bool:
+    are_placed = {boxes.layout != UNKNOWN for _, boxes in parts if boxes.cells}
+    return True in are_placed and (False in are_placed or any(step in steps for steps in tallied))
 
 
 def misfit(domain: tuple[int, ...], boxes: list[Box]) -> str:

@@ -44,7 +44,7 @@ class PutAssembly:
         self.room_bytes = 0  # that it has been granted, for what it borrows
         self.heard_at = 0.0  # its last new piece, by the clock of spanning.py
         self.asking: set[str] = set()  # the lenders that have yet to answer
-        self.rounds = 0  # of requests, so far
+        self.rounds = 0  # of requests, since all ranks have left its steps
         self.asked_at = 0.0  # when those requests were made, by the clock of spanning.py
         self.ask_at, self.pause_s = 0.0, FIRST_PAUSE_S  # for the next round of requests
         self.corners: Indices = np.empty((0, cut.axes), np.int64)  # a row for each tile, once it has begun

@@ -48,6 +48,7 @@ class Borrower(Receiver):
         self._waiting: dict[str, deque[PieceRequest]] = {}  # by address, the oldest first
         self._calls: dict[Link, _LenderCall] = {}
         self._answered_at: dict[str, float] = {}  # by address, until it has been silent for a while
+        self._failed_at: dict[str, float] = {}  # by address: the last link that broke, if nothing came since
 
     @property
     def is_behind(self) -> bool:
@@ -59,8 +60,8 @@ class Borrower(Receiver):
         )
 
     def is_in_line(self, assembly: PutAssembly) -> bool:
-        """Whether it waits for its turn with a lender that does answer."""
-        return not self._answered_at.keys().isdisjoint(assembly.asking)
+        """Whether it waits for a lender that is at worst slow: its last link did not fail."""
+        return any(address not in self._failed_at for address in assembly.asking)
 
     def ask(self, address: str, request: PieceRequest) -> None:
         """Call `dial` after the last."""
@@ -78,16 +79,21 @@ class Borrower(Receiver):
                 self._calls[link] = call
                 link.send(want)
 
-    def hang_up(self, heard_before: float) -> None:
-        """On lenders that have been silent since then, and on those that nobody waits for any more."""
-        self._answered_at = {address: at for address, at in self._answered_at.items() if at >= heard_before}
+    def hang_up(self, patience_s: float) -> None:
+        """On lenders that nobody waits for any more, and on those that were silent for twice the patience.
+
+        That is longer than a link may take to open, so a starved lender is not dialled again and again.
+        """
+        now, silent_s = self._clock(), 2 * patience_s
+        self._answered_at = {each: at for each, at in self._answered_at.items() if at >= now - patience_s / 2}
+        self._failed_at = {each: at for each, at in self._failed_at.items() if at >= now - 2 * silent_s}
         for address, requests in list(self._waiting.items()):
             if waiting := deque(request for request in requests if not request.assembly.is_over):
                 self._waiting[address] = waiting
             else:
                 del self._waiting[address]
         for link, call in list(self._calls.items()):
-            if call.heard_at < heard_before or all(each.assembly.is_over for each in call.requests):
+            if call.heard_at < now - silent_s or all(each.assembly.is_over for each in call.requests):
                 self.on_down(link)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -96,6 +102,7 @@ class Borrower(Receiver):
             return self.on_down(link)
         call.heard_at, assembly = self._clock(), call.requests[0].assembly
         self._answered_at[call.address] = call.heard_at
+        self._failed_at.pop(call.address, None)
         try:
             self._take(call, message, payload)
         except (ValueError, TypeError, IndexError) as error:
@@ -114,6 +121,8 @@ class Borrower(Receiver):
     def on_down(self, link: Link) -> None:
         link.close()
         call = self._calls.pop(link)
+        if not all(request.assembly.is_over for request in call.requests):
+            self._failed_at[call.address] = self._clock()
         while call.requests:
             self._finish_request(call)
         self.dial()

@@ -202,7 +202,7 @@ class Spanning:
             self._refuse(assembly, Reason.RUN_ENDED)
         while self._loans:
             self._loans.popitem()[1].free_below(END)
-        self._borrower.hang_up(inf)
+        self._borrower.hang_up(-inf)
         self._lender.hang_up(inf)
 
     def lendings(self) -> list[Lending]:
@@ -222,8 +222,7 @@ class Spanning:
             self._atlas, self._lenders = news.atlas or b"", {}
             for assembly in self._gathering:
                 assembly.ask_at, assembly.pause_s = 0.0, FIRST_PAUSE_S
-        silent_since = self._clock_s - self._patience_s / 2  # so that a link is tried again in time
-        self._lender.hang_up(silent_since)
+        self._lender.hang_up(self._clock_s - self._patience_s)
         if not self._loans:
             return
         for mark in news.marks:
@@ -234,16 +233,25 @@ class Spanning:
         self._make_way()
         self._free()
         for assembly in list(self._gathering):
-            may_come = assembly.steps[-1] >= assembly.loans.mark.reached and not self._is_stopped
-            is_in_line = self._borrower.is_in_line(assembly)
-            if may_come or (is_in_line and assembly.rounds == 1):
-                assembly.heard_at = self._clock_s
-            # A request that stands in line is waited for, if it was made in time.
-            elif (assembly.asked_at if is_in_line else self._clock_s) > assembly.heard_at + self._patience_s:
-                self._refuse(assembly, Reason.PIECE_MISSING)
+            self._run_patience(assembly)
         self._lacks_room = False  # rings may have shrunk
-        self._borrower.hang_up(silent_since)
+        self._borrower.hang_up(self._patience_s)
         self._tick_in(0)
+
+    def _run_patience(self, assembly: PutAssembly) -> None:
+        """Its turn is the first round of requests after all ranks have left its steps.
+
+        An earlier one may have been too early for a box, or have gone by an atlas that did not list it yet.
+        """
+        mark, is_in_line = assembly.loans.mark, self._borrower.is_in_line(assembly)
+        if assembly.steps[-1] >= mark.reached and not self._is_stopped:
+            assembly.heard_at, assembly.rounds = self._clock_s, 0
+        elif is_in_line and assembly.rounds <= 1:
+            assembly.heard_at = self._clock_s
+        # A later request that stands in line is waited for, if it was made in time.
+        elif (assembly.asked_at if is_in_line else self._clock_s) > assembly.heard_at + self._patience_s:
+            is_uncopied = any(step in mark.uncopied for step in assembly.steps)
+            self._refuse(assembly, Reason.PIECE_DROPPED if is_uncopied else Reason.PIECE_MISSING)
 
     @property
     def _patience_s(self) -> float:

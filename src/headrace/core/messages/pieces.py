@@ -66,6 +66,8 @@ class LendingMark(Struct, array_like=True):
     teller: int = 0  # the feeder that is to put those in the ledger
     counted: int = 0  # every earlier step is complete, or has been given up
     is_beginning: bool = True  # ranks may be unseen, so `reached` is 0: see core/census.py
+    # Steps of which one node has copied all its boxes, and another has not. The atlas may lack such a box.
+    uncopied: list[int] = []
 
 
 Atlas = list[tuple[BoxHistory, list[tuple[str, bytes]]]]  # each lender's address and boxes
