@@ -1,7 +1,12 @@
 """The time from offer to decided update, beside Gloo's all-reduce on the same cores.
 
-A round is timed from the last trainer's call of `step` until the last optimizer is entered, and counts
-only if every trainer's gradient is in it. journal/allreduce-speed.md has the reasons and the figures.
+It times two nodes of 12 cores each, as rounds/two_nodes.py says. `gloo_ratio` is our rate over Gloo's, and
+`tcp_share` over bare TCP's. `gloo_cpu_ratio` is the processor time of our stagers and keepers over Gloo's,
+and `gloo_cpu_ratio_with_trainers` adds that of writing the gradients and checking the replicas.
+
+With --crowded, many nodes share all the cores. A round is then timed until the last optimizer is entered, and
+the ratios are of our time over Gloo's. Either way a round counts only if every trainer's gradient is in it.
+journal/allreduce-speed.md and journal/exchange-roofline.md have the reasons and the figures.
 """
 
 import argparse
@@ -17,8 +22,9 @@ from typing import Any
 import psutil
 
 import headrace
-from benchmarks.rounds import lockstep, site
+from benchmarks.rounds import lockstep, site, two_nodes
 from benchmarks.rounds.lockstep import Conductor, Turn
+from benchmarks.rounds.two_nodes import Timing
 
 MB = 1 << 20
 # (megabytes, trainers, timed rounds, dtypes on the wire)
@@ -108,13 +114,94 @@ def time_headrace(
             print(f"  CPU ms a round, each: {cpu.report(rounds)}")
             conductor.dismiss()
             ledger = site.finish_run(directory, run)
-        whole = {version.version for version in ledger.versions() if len(version.contributions) == trainers}
-        failures = [str(violation) for violation in ledger.audit()]
+        return series, failures_of(series, ledger, trainers, dtype)
+
+
+def failures_of(series: Series, ledger: "headrace.Ledger", trainers: int, dtype: str) -> list[str]:
+    whole = {version.version for version in ledger.versions() if len(version.contributions) == trainers}
+    failures = [str(violation) for violation in ledger.audit()]
     if not whole >= set(series.versions):
         failures.append("the ledger lacks a contribution that a trainer was told is applied")
     if series.error > TOLERANCE[dtype] or not series.identical:
         failures.append(f"a mean is off by {series.error:.3g}, or the replicas' weights differ")
-    return series, failures
+    return failures
+
+
+def time_two_nodes(options: argparse.Namespace, megabytes: int) -> tuple[list[Timing], float, list[str]]:
+    """The whole rounds, the trainers' processor time in one, and what went wrong."""
+
+    def on_its_cores(name: str, argv: list[str]) -> list[str]:
+        role, _, number = name.partition("-")
+        cores = two_nodes.cores_of(int(number) if role in ("stager", "trainer") else 2, options.cores)
+        return ["taskset", "-c", ",".join(map(str, cores)), *site.number_trainers(name, argv)]
+
+    dtype, series, used_s, cpus_s = options.dtype or "float32", Series(), [], []
+    settings = {"grace_ms": GRACE_MS, "checkpoint_every_s": 1e6, "wire_dtype": dtype}
+    with site.scratch("allreduce") as directory:
+        conductor, command = (
+            Conductor(directory, 2),
+            [two_nodes.__name__, str(directory), str(megabytes * MB)],
+        )
+        with site.start_run(directory, command, 2, 200, settings, options.tls, on_its_cores) as run:
+            conductor.admit_everybody()
+            series.error = max(conductor.play()[1] for _ in range(WARM_UP_ROUNDS))
+            pids = [pid for name, pid in run.pids().items() if name.startswith(("stager", "keeper"))]
+            pids += [etcd.pid for pid in pids for etcd in psutil.Process(pid).children()]
+            for _ in range(options.rounds):
+                series.add(*conductor.play(lambda: used_s.append(sum(map(two_nodes.cpu_s, pids)))))
+                if len(series.versions) > len(cpus_s):
+                    cpus_s.append(used_s[-1] - used_s[-2])
+            conductor.dismiss()
+            ledger = site.finish_run(directory, run)
+        if not series.versions:
+            raise SystemExit("No round held every trainer's gradient.")
+        timings = [Timing(ms / 1000, cpu_s) for ms, cpu_s in zip(series.in_hand_ms, cpus_s, strict=True)]
+        return (
+            timings,
+            two_nodes.trainers_cpu_s(directory, options.rounds),
+            failures_of(series, ledger, 2, dtype),
+        )
+
+
+def compare_two_nodes(options: argparse.Namespace) -> dict[str, Any]:
+    def summary(name: str, timings: list[Timing]) -> Timing:
+        usual, times_ms = (
+            Timing(*map(median, zip(*timings, strict=True))),
+            [1000 * t.seconds for t in timings],
+        )
+        print(
+            f"{name}: {1000 * usual.seconds:.1f} ms ({min(times_ms):.1f}-{max(times_ms):.1f}), "
+            f"{nbytes / usual.seconds / 1e9:.2f} GB/s each way, {usual.cpu_s / 2e-9 / nbytes:.2f} core-s/GB",
+            flush=True,
+        )
+        return usual
+
+    (megabytes,), options.rounds = options.mb or [400], options.rounds or 12
+    nbytes, options.cores = megabytes * MB, max(1, min(options.cores, len(os.sched_getaffinity(0)) // 2))
+    timings, trainers_s, failures = time_two_nodes(options, megabytes)
+    ours = summary(f"{megabytes} MB, {options.cores} cores a node, Headrace", timings)
+    result = {
+        "cores": options.cores,
+        "round_ms": round(1000 * ours.seconds, 1),
+        "cpu_ms": round(500 * ours.cpu_s),
+    }
+    result |= {
+        "full_share": round(len(timings) / options.rounds, 3),
+        "correct": not failures,
+        "failures": failures,
+    }
+    if options.no_peers:
+        return result
+    peer = two_nodes.time_peer(two_nodes.with_gloo, nbytes, options.cores, options.rounds)
+    gloo = summary("Gloo, {} groups of {} pieces".format(*peer.setting), peer.timings)
+    peer = two_nodes.time_peer(two_nodes.with_tcp, nbytes, options.cores, options.rounds)
+    tcp = summary("TCP, {} streams".format(*peer.setting), peer.timings)
+    return result | {
+        "gloo_cpu_ratio_with_trainers": round((ours.cpu_s + trainers_s) / gloo.cpu_s, 3),
+        "gloo_ratio": round(gloo.seconds / ours.seconds, 3),
+        "gloo_cpu_ratio": round(ours.cpu_s / gloo.cpu_s, 3),
+        "tcp_share": round(tcp.seconds / ours.seconds, 3),
+    }
 
 
 class Cpu:
@@ -139,13 +226,27 @@ class Cpu:
 
 def main(argv: list[str]) -> dict[str, Any]:
     parser = argparse.ArgumentParser("python -m benchmarks allreduce", description=__doc__)
-    parser.add_argument("--mb", type=int, nargs="+", choices=[case[0] for case in CASES], help="only these")
-    parser.add_argument("--trainers", type=int, help="another number, for a quick look")
+    parser.add_argument(
+        "--mb", type=int, nargs="+", help="of the gradient; with --crowded, of 1, 16, 64 and 400"
+    )
+    parser.add_argument(
+        "--cores", type=int, default=12, help="of each of the two nodes, if there are so many"
+    )
+    parser.add_argument("--no-peers", action="store_true", help="time only Headrace on the two nodes")
+    parser.add_argument("--crowded", action="store_true", help="many nodes that share all the cores")
+    parser.add_argument("--trainers", type=int, help="another number of those, for a quick look")
     parser.add_argument("--rounds", type=int, help="another number of timed rounds")
     parser.add_argument("--dtype", choices=list(TOLERANCE), help="only this one on the wire")
     parser.add_argument("--tls", choices=["control", "all"], default="control", help="for run.toml")
     options = parser.parse_args(argv)
+    if options.crowded and not {case[0] for case in CASES}.issuperset(options.mb or ()):
+        parser.error("with --crowded, give --mb as 1, 16, 64 or 400")
+    if not options.crowded and (options.trainers or len(options.mb or ()) > 1):
+        parser.error("--trainers, and several sizes, need --crowded")
+    return compare_crowds(options) if options.crowded else compare_two_nodes(options)
 
+
+def compare_crowds(options: argparse.Namespace) -> dict[str, Any]:
     result: dict[str, Any] = {}
     failures, shares = [], []
     for megabytes, trainers, rounds, dtypes in CASES:

@@ -1,1 +1,1 @@
-"""The parts of the two benchmarks of the round: `allreduce` (lockstep.py) and `straggler` (paced.py)."""
+"""The parts of the two benchmarks of the round, `allreduce` and `straggler` (paced.py)."""

@@ -58,10 +58,15 @@ class Conductor:
             self._players = [Connection(self._listener.accept()[0].detach()) for _ in range(self._count)]
         self._gather(None)
 
-    def play(self) -> tuple[list[Turn], float, bool]:
-        """One round: the turns, the largest error in any element, and whether all weights are the same."""
+    def play(self, note: Callable[[], None] = lambda: None) -> tuple[list[Turn], float, bool]:
+        """One round: the turns, the largest error in any element, and whether all weights are the same.
+
+        `note` is called just before the steps, and just after them.
+        """
+        note()
         self._tell(time.monotonic() + NOTICE_S)
         turns = self._gather(Turn)
+        note()
         self._tell(turns)
         errors, digests = zip(*self._gather(tuple[float, int]), strict=True)
         self._gather(None)

@@ -45,6 +45,7 @@ def start_run(
     samples_per_s: int,
     settings: dict[str, Any],
     tls: str = "control",
+    wrap: Callable[[str, list[str]], list[str]] = number_trainers,
 ) -> "headrace.LocalRun":
     """Each trainer has its own stager. `training` is a module and its arguments; its index is added."""
     return headrace.LocalRun(
@@ -56,7 +57,7 @@ def start_run(
         keepers=3,
         settings={"run": {"tls": tls}, "staging": {"unseen_mb": 4, "reservoir_mb": 4}, "training": settings},
         env=ENVIRONMENT,
-        wrap=number_trainers,
+        wrap=wrap,
     )
 
 

@@ -44,8 +44,10 @@ def main(name, options, **constants):
 
 @tiny
 def allreduce(_):
-    result = main("allreduce", "--mb 1 --trainers 2 --rounds 4 --dtype float32")
+    result = main("allreduce", "--crowded --mb 1 --trainers 2 --rounds 4 --dtype float32")
     assert result["failures"] == [] and result["gloo_ratio_1mb"] > 0
+    result = main("allreduce", "--mb 1 --cores 1 --rounds 4")
+    assert result["failures"] == [] and min(result["gloo_ratio"], result["tcp_share"]) > 0
 
 
 @tiny
