@@ -160,6 +160,7 @@ def test_a_link_over_one_card_gets_more_connections_only_if_its_threads_limit_it
     assert ends.address.count(":") == ends.hosts[0].sockets() == 1
     assert not ends.near.striping.threads._is_numbering
     monkeypatch.setattr(striping, "THREAD_BYTES_S", 0)
+    ends.hosts[0]._network.striping.readers = striping.MOST_STRIPES_A_PATH
     until(host, lambda: ends.near.send(Taken(0)) or ends.hosts[0].sockets() >= striping.MOST_STRIPES_A_PATH)
     ends.await_stripes(striping.MOST_STRIPES_A_PATH)
 
@@ -185,7 +186,7 @@ def test_a_dial_falls_back_on_a_card_if_the_usual_address_does_not_answer(host, 
 class QueueStripe:
     """Another transport than TCP."""
 
-    backlog = 0
+    backlog, can_lend = 0, False
 
     def __init__(self, incoming, outgoing, delay_s):
         self.incoming, self.outgoing, self.delay_s = incoming, outgoing, delay_s
@@ -204,7 +205,7 @@ class QueueStripe:
     def fence(self):
         self.incoming.put(None)
 
-    def close(self):
+    def close(self, reset):
         self.finish()
 
 

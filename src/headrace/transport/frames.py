@@ -49,6 +49,11 @@ def frame(body: bytes, payload_bytes: int) -> bytes:
     return fields + crc32(fields).to_bytes(4, "little") + body
 
 
+def wire_bytes(message: Message) -> int:
+    """Of its frame, without a payload."""
+    return HEADER_BYTES + len(_encode(message))
+
+
 class Outbox:
     """Frames that the kernel has not taken yet. A buffer is let go as soon as it has."""
 
@@ -82,6 +87,12 @@ class Outbox:
         except BlockingIOError:
             return
         self.skip(sent)
+
+    def lend(self, sock: socket.socket, lend: Callable[[int, bytes, Any], None]) -> None:
+        """Send everything on a socket that blocks, and the last buffer by lending it: see lending.py."""
+        last = self._buffers.pop()
+        lend(sock.fileno(), self.peek(), last)
+        self.clear()
 
     def peek(self) -> bytes:
         """A copy of all that is waiting."""

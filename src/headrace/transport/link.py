@@ -188,10 +188,12 @@ class SocketLink:
     def received(self) -> int:
         """The bytes received so far.
 
-        A reading thread takes a payload in one system call, so then the kernel is asked.
+        A reading thread takes a payload in one system call, so then the kernel is asked. That the peer has
+        read our frames is no sign that its own are coming.
         """
         if self.striping:
-            self._received = max(self._received, sum(s.traffic().received for s in self.striping.stripes))
+            by_kernel = sum(stripe.traffic().received for stripe in self.striping.stripes)
+            self._received = max(self._received, by_kernel - self.striping.threads.news_bytes)
         return self._received
 
     @property

@@ -6,8 +6,10 @@ peer that is paused blocks only the threads of its own link.
 
 A link that may have several stripes numbers its frames as they leave the queue. Payloads land in any order,
 and frames are delivered by their numbers. Nothing is sent twice: if one stripe breaks, the link is down.
+A link that carries large slices numbers its frames too, so that it can lend them (lending.py).
 """
 
+import math
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -15,8 +17,9 @@ from functools import partial
 from typing import Any
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import FrameNumber, Message
-from headrace.transport.frames import BadFrame
+from headrace.core.messages import FrameNumber, FramesRead, Message
+from headrace.transport.frames import BadFrame, wire_bytes
+from headrace.transport.lending import TELL_WITHIN_S, Loans, is_worth_lending
 from headrace.transport.loop import Action, Loop
 from headrace.transport.stripe import Frame, Place, Stripe
 
@@ -43,6 +46,10 @@ class LinkThreads:
         self._running: dict[Stripe, int] = {}  # how many of its threads are
         self._next_to_send, self._next_to_deliver = 0, first_number
         self._early: dict[int, Action] = {}
+        self._loans = Loans()
+        self._will_tell = self._must_tell = False
+        self.has_queued = False  # a frame has had to wait for a writer, since the owner last cleared this
+        self.news_bytes = 0  # received, of `FramesRead`
 
     @property
     def backlog(self) -> int:
@@ -94,23 +101,32 @@ class LinkThreads:
             with self._changed:
                 self._running[stripe] -= 1
                 if not self._running[stripe]:
-                    stripe.close()
+                    stripe.close(reset=self._loans.are_out)
+                if not any(self._running.values()):
+                    self._loans.release(math.inf)
 
     def _read(self, stripe: Stripe) -> None:
         failure: Exception | None = None
-        room, number, end = threading.Semaphore(MOST_UNDELIVERED), None, None
+        room, number, end, is_lent = threading.Semaphore(MOST_UNDELIVERED), None, None, False
         try:
             while end is None and (arrived := stripe.read(self._place)):
                 if isinstance(mark := arrived[0], FrameNumber):
                     if number is not None and mark.number <= number:
                         raise BadFrame("its frames are out of order")
                     number, end = mark.number, mark.number if mark.is_end else None
+                    is_lent, self._loans.peer_tells = mark.is_lent, True
+                elif isinstance(mark, FramesRead):
+                    with self._changed:
+                        self._loans.release(mark.number)
+                        self.news_bytes += wire_bytes(mark)
                 else:
                     room.acquire()
-                    self._post(number, partial(self._hand_on, room, *arrived))
+                    self._post(number, partial(self._hand_on, room, number if is_lent else None, *arrived))
                 del arrived  # so that its memory can take another payload
         except Exception as error:
             failure = error.with_traceback(None)  # the traceback would keep a payload's memory alive
+            if is_lent and isinstance(failure, BadFrame) and stripe.was_reset():
+                failure = ConnectionResetError("the peer broke off, and took back a payload that it had lent")
         self._post(end, partial(self._end, failure))
 
     def _post(self, number: int | None, action: Action) -> None:
@@ -125,10 +141,23 @@ class LinkThreads:
             self._next_to_deliver += 1
             self._early.pop(self._next_to_deliver - 1)()
 
-    def _hand_on(self, room: threading.Semaphore, message: Message, payload: Bytes) -> None:
+    def _hand_on(self, room: threading.Semaphore, lent: int | None, message: Message, payload: Bytes) -> None:
         room.release()
-        if not self._stopped:
-            self._deliver(message, payload)
+        if self._stopped:
+            return
+        if lent is not None:
+            with self._changed:
+                self._loans.note_read(lent)
+            if not self._will_tell:
+                self._will_tell = True
+                self._loop.after(TELL_WITHIN_S, self._tell)
+        self._deliver(message, payload)
+
+    def _tell(self) -> None:
+        with self._changed:
+            self._will_tell, self._must_tell = False, self._loans.owes_news
+            if self._must_tell:
+                self._changed.notify()
 
     def _end(self, failure: Exception | None) -> None:
         if not self._stopped:
@@ -137,24 +166,35 @@ class LinkThreads:
     def _write(self, stripe: Stripe) -> None:
         try:
             stripe.write()  # what it had been given before
-            while frames := self._take_next():
-                stripe.write(*frames)
-                del frames  # a payload is let go as soon as it is sent
+            while taken := self._take_next(stripe):
+                taken()
+                del taken  # a payload that was not lent is let go as soon as it is sent
             if self._is_numbering and not self._stopped:
                 stripe.write((FrameNumber(self._next_to_send, is_end=True), ()))
             stripe.finish()
         except OSError:
             self.cancel(lambda _: False)  # the reader finds the link down, and says so
 
-    def _take_next(self) -> list[Frame]:
+    def _take_next(self, stripe: Stripe) -> Action | None:
+        """The call that writes it."""
         with self._changed:
-            while not self._queue:
+            while not (self._queue or self._must_tell):
                 if self._stopped or self._finishing:
-                    return []
+                    return None
                 self._changed.wait()
+            frames: list[Frame] = [(self._loans.news(), ())] if self._loans.owes_news else []
+            self._must_tell = False
+            if not self._queue:
+                return partial(stripe.write, *frames)
             frame, nbytes = self._queue.popleft()
             self._queued_bytes -= nbytes
+            self.has_queued |= bool(self._queue)
+            is_lendable = is_worth_lending(*frame, nbytes) and stripe.can_lend
+            self._is_numbering |= is_lendable
             if not self._is_numbering:
-                return [frame]
+                return partial(stripe.write, *frames, frame)
+            mark = FrameNumber(self._next_to_send, is_lent=is_lendable and self._loans.peer_tells)
             self._next_to_send += 1
-            return [(FrameNumber(self._next_to_send - 1), ()), frame]
+            if mark.is_lent:
+                self._loans.hold(mark.number, frame)
+            return partial(stripe.lend if mark.is_lent else stripe.write, *frames, (mark, ()), frame)

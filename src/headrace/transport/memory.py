@@ -414,7 +414,10 @@ def _advise(start: int, stop: int, advice: int) -> None:
 
 def _private(nbytes: int) -> Bytes:
     """A buffer with a mapping of its own, since malloc might keep the pages when they are freed."""
-    return np.frombuffer(mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS), np.uint8)
+    mapping = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with suppress(OSError):  # all of it will be used, so large pages waste nothing
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(mapping, np.uint8)
 
 
 @contextlib.contextmanager

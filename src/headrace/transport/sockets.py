@@ -19,8 +19,8 @@ from headrace.transport.tls import Stream
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
 LOCAL_BUFFER_BYTES = 4 << 20  # and this to net.core.wmem_max
 _LAST_DATA_SENT = struct.Struct("44xI")  # in struct tcp_info
-# probes, mss, unacked, last_ack_recv, rtt, bytes_*, notsent, min_rtt, snd_wnd
-_TCP_INFO = struct.Struct("3xB12xI4xI28xI8xI48xQQ8xII76xI")
+# probes, mss, unacked, last_ack_recv, rtt, bytes_*, notsent, min_rtt, busy_time, snd_wnd
+_TCP_INFO = struct.Struct("3xB12xI4xI28xI8xI48xQQ8xII16xQ52xI")
 # Linux answers the probes of a closed window only once in 500 ms, and they come ever more seldom.
 CLOSED_WINDOW_SILENCE_MS = 2000
 # From Linux 6.15. By default a lost packet with none behind it is sent again only after 0.2 s.
@@ -36,6 +36,7 @@ class TcpInfo(NamedTuple):
     rtt_s: float
     least_rtt_s: float
     probes: int = 0  # unanswered, of those that TCP makes while it cannot send
+    busy_s: float = 0.0  # for which it has had bytes to send or in flight, ever
 
 
 class Endpoint(NamedTuple):
@@ -183,12 +184,13 @@ def unanswered_s(sock: Stream) -> float:
 def tcp_info(sock: Stream) -> TcpInfo:
     """Raises OSError if the socket is closed, or is not TCP. What an old kernel does not tell is 0."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
-    probes, segment, segments, silent_ms, rtt_us, acked, received, unsent, least_us, window = (
+    probes, segment, segments, silent_ms, rtt_us, acked, received, unsent, least_us, busy_us, window = (
         _TCP_INFO.unpack(info)
     )
     if not window and silent_ms < CLOSED_WINDOW_SILENCE_MS:
         probes = 0  # no answer is due yet
-    return TcpInfo(segment * segments, unsent, acked, received, rtt_us / 1e6, least_us / 1e6, probes)
+    in_flight = segment * segments
+    return TcpInfo(in_flight, unsent, acked, received, rtt_us / 1e6, least_us / 1e6, probes, busy_us / 1e6)
 
 
 def _new(family: socket.AddressFamily) -> socket.socket:

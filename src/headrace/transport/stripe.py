@@ -5,6 +5,7 @@ would implement just this. Order, sharing out and failures are dealt with above 
 striping.py. A payload is read where it lies, and is written straight to where the receiver wants it.
 """
 
+import select
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ from typing import Any, NamedTuple, Protocol
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import Message
-from headrace.transport import sockets
+from headrace.transport import lending, sockets
 from headrace.transport.frames import Inbox, Outbox
 from headrace.transport.rate_caps import Flow
 from headrace.transport.tls import Stream
@@ -28,6 +29,7 @@ class Traffic(NamedTuple):
     undelivered: int = 0  # of those that were written
     received: int = 0  # ever, also in the middle of a payload
     is_waiting: bool = False  # for the peer's machine to answer, as it does also while the peer is paused
+    busy_s: float = 0.0  # for which it has had something to deliver, ever; 0 if the kernel does not say
 
 
 def traffic_of(sock: Stream | None) -> Traffic:
@@ -35,7 +37,8 @@ def traffic_of(sock: Stream | None) -> Traffic:
         with suppress(OSError):  # it has been closed, or is not TCP
             info = sockets.tcp_info(sock)
             is_waiting = bool(info.in_flight or info.probes)
-            return Traffic(info.bytes_acked, info.in_flight + info.unsent, info.bytes_received, is_waiting)
+            undelivered = info.in_flight + info.unsent
+            return Traffic(info.bytes_acked, undelivered, info.bytes_received, is_waiting, info.busy_s)
     return Traffic()
 
 
@@ -46,8 +49,17 @@ class Stripe(Protocol):
     def backlog(self) -> int:
         """The bytes that `write` has yet to get rid of."""
 
+    @property
+    def can_lend(self) -> bool: ...
+
     def write(self, *frames: Frame) -> None:
         """Returns once their payloads may change."""
+
+    def lend(self, *frames: Frame) -> None:
+        """As `write`, but the last payload may be read until the peer has that frame: see lending.py."""
+
+    def was_reset(self) -> bool:
+        """Whether the peer has broken it off, and so may have used again what it had lent."""
 
     def finish(self) -> None:
         """Nothing more will be written."""
@@ -61,8 +73,8 @@ class Stripe(Protocol):
     def fence(self) -> None:
         """Break it, from any thread. Once `read` has returned, nothing lands in memory any more (I10)."""
 
-    def close(self) -> None:
-        """Called when neither thread uses it any longer."""
+    def close(self, reset: bool = False) -> None:
+        """Called when neither thread uses it any longer. With `reset`, nothing more of it is sent."""
 
 
 class TcpStripe:
@@ -80,10 +92,27 @@ class TcpStripe:
     def backlog(self) -> int:
         return self._outbox.nbytes
 
+    @property
+    def can_lend(self) -> bool:
+        return self.is_plain and lending.lend is not None
+
     def write(self, *frames: Frame) -> None:
+        self._write(frames, None)
+
+    def lend(self, *frames: Frame) -> None:
+        self._write(frames, lending.lend)
+
+    def was_reset(self) -> bool:
+        (hang_ups := select.poll()).register(self.sock, select.POLLHUP)
+        return bool(hang_ups.poll(0))
+
+    def _write(self, frames: tuple[Frame, ...], lend: Callable[[int, bytes, Any], None] | None) -> None:
         try:
             for message, payload in frames:
                 self._outbox.add(message, payload)
+            if lend:
+                assert isinstance(self.sock, socket.socket)
+                self._outbox.lend(self.sock, lend)
             while self._outbox.nbytes:
                 self._outbox.write(self.sock)
         except OSError:
@@ -107,7 +136,9 @@ class TcpStripe:
         self._is_fenced = True
         self._shut()
 
-    def close(self) -> None:
+    def close(self, reset: bool = False) -> None:
+        if reset:
+            sockets.reset_at_close(self.sock)
         self._inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
         self.sock.close()
 

@@ -1,14 +1,16 @@
 """Decides which stripes a link on threads has, and when one of them has failed. See journal/stripes.md.
 
 The dialer adds a stripe for each path between the two nodes' cards. It adds more on the same paths only if
-they are so fast that a thread limits them, so a link over one ordinary card stays one connection. Each stripe
-is dialled as a link of its own, with the same handshake and TLS as the first, and then hands its socket over.
+they are so fast that a thread limits them, so a link over one ordinary card stays one connection, and only
+while the node has cores that its links leave idle. Each stripe is dialled as a link of its own, with the same
+handshake and TLS as the first, and then hands its socket over.
 
 A card may fail silently, or become very slow. The sender sees that in what the kernel has delivered, and
 breaks the link, whose owner sends again what it may have lost. The next link takes the paths that answer, and
 keeps trying the others. A link is looked at only while it has something to send.
 """
 
+import os
 import secrets
 import time
 from collections import Counter, deque
@@ -33,7 +35,9 @@ LOOKS_TO_FAIL = 4  # longer than TCP takes to send a lost packet again
 LOOKS_TO_RETRY = 10
 FAR_SLOWER = 8  # than another card. Up to there a card still adds more than its last frame holds up.
 THREAD_BYTES_S = 0.8e9  # a stripe that is faster than this, and has a queue, may be limited by its threads
-MOST_STRIPES_A_PATH = 4
+MOST_STRIPES_A_PATH = 8
+# Of its cores, a node gives this share to reading stripes. Writers, sums and trainers need the rest.
+READERS_SHARE, MOST_READERS = 2 / 3, 16
 
 
 class JoiningLink(Link, Protocol):
@@ -53,6 +57,13 @@ class StripingContext:
     cards: Cards
     rate_caps: RateCaps
     named: dict[int, "Striping"] = field(default_factory=dict)  # the accepted ones that stripes may join
+    links: int = 0
+    readers: int = field(default_factory=lambda: round(READERS_SHARE * len(os.sched_getaffinity(0))))
+
+    @property
+    def most_stripes_a_path(self) -> int:
+        """So a node with many peers has one connection to each card of each."""
+        return max(1, min(MOST_STRIPES_A_PATH, min(self.readers, MOST_READERS) // self.links))
 
 
 @dataclass
@@ -109,6 +120,8 @@ class Striping(Receiver):
         self._unreached: set[str] = set()
         self._is_agreed = self._is_looking = self._stopped = False
         self._stripes_a_path, self._looks_to_wait, self._looked_at = 1, 0, 0.0
+        self._busy_s = 0.0  # of all its stripes, at the last look
+        context.links += 1
         self._add(first)
         self._add_what_is_lacking()
         self._keep_looking()
@@ -138,6 +151,7 @@ class Striping(Receiver):
 
     def stop(self) -> None:
         self._stopped = True
+        self._context.links -= 1
         self.threads.stop()
         if self._name is not None and self._context.named.get(self._name) is self:
             del self._context.named[self._name]
@@ -200,9 +214,13 @@ class Striping(Receiver):
         moved = sum(map(StripeHealth.look, healths, traffic))
         if failed := failed_cards(healths):
             return self._give_up_on(failed)
-        is_fast = moved > len(healths) * THREAD_BYTES_S * (time.monotonic() - self._looked_at)
-        if is_fast and backlog and len(healths) >= self._stripes_a_path < MOST_STRIPES_A_PATH:
-            self._stripes_a_path, self._looks_to_wait = 2 * self._stripes_a_path, 0
+        # A burst may be far shorter than a look, so its rate is taken over the time that it lasted.
+        before_s, self._busy_s = self._busy_s, sum(each.busy_s for each in traffic)
+        busy_s = self._busy_s - before_s or len(healths) * (time.monotonic() - self._looked_at)
+        is_limited = moved > THREAD_BYTES_S * busy_s and (backlog or self.threads.has_queued)
+        self.threads.has_queued, most = False, self._context.most_stripes_a_path
+        if is_limited and len(healths) >= self._stripes_a_path < most:
+            self._stripes_a_path, self._looks_to_wait = min(2 * self._stripes_a_path, most), 0
         self._looks_to_wait -= 1
         if self._looks_to_wait <= 0:
             self._add_what_is_lacking()

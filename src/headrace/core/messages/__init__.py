@@ -114,7 +114,15 @@ from headrace.core.messages.following import (
 )
 from headrace.core.messages.pieces import LentPieces, WantMorePieces, WantPieces
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
-from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
+from headrace.core.messages.stripes import (
+    AddStripe,
+    AvoidCard,
+    FrameNumber,
+    FramesRead,
+    OwnCards,
+    Padding,
+    WantStripes,
+)
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -154,6 +162,7 @@ __all__ = [
     "Follow",
     "Following",
     "FrameNumber",
+    "FramesRead",
     "GoBack",
     "Gradient",
     "GroupReport",

@@ -1,4 +1,4 @@
-"""The messages by which a link takes on more connections. Only transport/striping.py sees them."""
+"""The messages by which a link takes on more connections. No receiver ever sees them."""
 
 from headrace.core.bounds import Name, Natural
 from headrace.core.messages.base import Cargo, Message
@@ -21,6 +21,13 @@ class FrameNumber(Message):
 
     number: Natural
     is_end: bool = False
+    is_lent: bool = False  # the sender holds that frame's payload until it hears `FramesRead`
+
+
+class FramesRead(Message):
+    """All frames below this number have been read. It has no number itself. See transport/lending.py."""
+
+    number: Natural
 
 
 class OwnCards(Message):

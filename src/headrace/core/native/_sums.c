@@ -14,7 +14,7 @@
 #include <stdint.h>
 #include <string.h>
 #ifdef __x86_64__
-#include <xmmintrin.h>
+#include "_xxh3.h"
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
@@ -25,7 +25,7 @@ typedef double f64 __attribute__((aligned(1), may_alias));
 typedef uint32_t u32 __attribute__((aligned(1), may_alias));
 typedef uint16_t u16 __attribute__((aligned(1), may_alias));
 
-enum { BLOCK = 32, AHEAD_BYTES = 1024, LINE = 64 };
+enum { LANES = 32, PREFETCH_BYTES = 1024, LINE = 64, HASHED_BYTES = 8 << 10 };
 typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32, KERNELS } Kernel;
 static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2, 4}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4, 4};
 
@@ -35,6 +35,7 @@ typedef struct {
     Py_ssize_t count, elements;
     void *out;
     double number; /* the divisor of a sum, or the factor of a scaling */
+    Py_ssize_t first; /* the element at which a sum begins */
 } Job;
 
 INLINE float from_bits(uint32_t bits) {
@@ -56,12 +57,12 @@ INLINE uint32_t rounded(float value) {
 
 /* The processor's own prefetcher stops at the edge of each page. */
 INLINE void prefetch(const void *block, size_t size) {
-    for (size_t at = 0; at < size; at += LINE) __builtin_prefetch((void *)((uintptr_t)block + AHEAD_BYTES + at));
+    for (size_t at = 0; at < size; at += LINE) __builtin_prefetch((void *)((uintptr_t)block + PREFETCH_BYTES + at));
 }
 
 #define ADD_BLOCK(name, Real, Stored)                                   \
     INLINE void name(Job job, Py_ssize_t at, int n) {                   \
-        Real sum[BLOCK];                                                \
+        Real sum[LANES];                                                \
         const Stored *term = (const Stored *)job.inputs[0].buf + at;    \
         prefetch(term, sizeof sum);                                     \
         for (int i = 0; i < n; i++) sum[i] = term[i];                   \
@@ -80,7 +81,7 @@ ADD_BLOCK(add_f32, float, f32)
 ADD_BLOCK(add_f64, double, f64)
 
 INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
-    float low[BLOCK], high[BLOCK];
+    float low[LANES], high[LANES];
     const u32 *term = (const u32 *)job.inputs[0].buf + at;
     prefetch(term, sizeof low);
     for (int i = 0; i < n; i++) low[i] = from_bits(term[i] << 16), high[i] = from_bits(term[i] & 0xFFFF0000);
@@ -98,14 +99,14 @@ INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
 #define IN_BLOCKS(block, from, to, ...)                                            \
     do {                                                                           \
         Py_ssize_t at = from;                                                      \
-        for (; at + BLOCK <= (to); at += BLOCK) block(__VA_ARGS__, at, BLOCK);     \
+        for (; at + LANES <= (to); at += LANES) block(__VA_ARGS__, at, LANES);     \
         block(__VA_ARGS__, at, (int)((to) - at));                                  \
     } while (0)
 
 /* Each lane keeps the bits of its largest size. As integers those rise with the size, and NaN's are highest. */
 #define SCALE(name, Real, Bits, SIZE, Source, Target, STORED)                      \
     INLINE void name##_block(Job job, Bits *lanes, Py_ssize_t at, int n) {         \
-        Real scaled[BLOCK];                                                        \
+        Real scaled[LANES];                                                        \
         const Source *source = (const Source *)job.inputs[0].buf + at;             \
         Target *out = (Target *)job.out + at;                                      \
         prefetch(source, sizeof scaled);                                           \
@@ -120,12 +121,12 @@ INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
     INLINE Real name##_largest(const Bits *lanes) {                                \
         Bits top = 0;                                                              \
         Real largest;                                                              \
-        for (int i = 0; i < BLOCK; i++) top = Py_MAX(top, lanes[i]);               \
+        for (int i = 0; i < LANES; i++) top = Py_MAX(top, lanes[i]);               \
         memcpy(&largest, &top, sizeof largest);                                    \
         return largest;                                                            \
     }                                                                              \
     INLINE double name(Job job) {                                                  \
-        Bits lanes[BLOCK] = {0};                                                   \
+        Bits lanes[LANES] = {0};                                                   \
         IN_BLOCKS(name##_block, 0, job.elements, job, lanes);                      \
         return name##_largest(lanes);                                              \
     }
@@ -139,13 +140,13 @@ INLINE double stream_f32(Job job) {
 #ifdef __x86_64__
     Py_ssize_t at = -(uintptr_t)job.out % LINE / sizeof(float);
     if ((uintptr_t)job.out % sizeof(float) || job.elements < at) return scale_f32(job);
-    float *source = job.inputs[0].buf, *out = job.out, scaled[BLOCK];
-    int32_t lanes[BLOCK] = {0};
+    float *source = job.inputs[0].buf, *out = job.out, scaled[LANES];
+    int32_t lanes[LANES] = {0};
     scale_f32_block(job, lanes, 0, (int)at);
-    for (; at + BLOCK <= job.elements; at += BLOCK) {
+    for (; at + LANES <= job.elements; at += LANES) {
         Py_buffer block = {.buf = source + at};
-        scale_f32_block((Job){job.kernel, &block, 1, BLOCK, scaled, job.number}, lanes, 0, BLOCK);
-        for (int i = 0; i < BLOCK; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
+        scale_f32_block((Job){job.kernel, &block, 1, LANES, scaled, job.number}, lanes, 0, LANES);
+        for (int i = 0; i < LANES; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
     }
     _mm_sfence(); /* or another process could hear of these values before it sees them */
     scale_f32_block(job, lanes, at, (int)(job.elements - at));
@@ -161,9 +162,9 @@ INLINE void widen(const u16 *packed, u32 *out, Py_ssize_t elements) {
 
 INLINE double work(Job job) {
     switch (job.kernel) {
-    case ADD_F32: IN_BLOCKS(add_f32, 0, job.elements, job); return 0;
-    case ADD_F64: IN_BLOCKS(add_f64, 0, job.elements, job); return 0;
-    case ADD_PAIRS: IN_BLOCKS(add_pairs, 0, job.elements, job); return 0;
+    case ADD_F32: IN_BLOCKS(add_f32, job.first, job.elements, job); return 0;
+    case ADD_F64: IN_BLOCKS(add_f64, job.first, job.elements, job); return 0;
+    case ADD_PAIRS: IN_BLOCKS(add_pairs, job.first, job.elements, job); return 0;
     case SCALE_F32: return scale_f32(job);
     case SCALE_F64: return scale_f64(job);
     case STREAM_F32: return stream_f32(job);
@@ -175,24 +176,51 @@ INLINE double work(Job job) {
 #ifdef __x86_64__
 __attribute__((target("avx2"))) static double work_with_avx2(Job job) { return work(job); }
 static double dispatch(Job job) { return __builtin_cpu_supports("avx2") ? work_with_avx2(job) : work(job); }
+
+/* Each part of a sum is hashed while it is in the core's nearest cache. */
+AVX2 static uint64_t add_and_hash(Job job) {
+    size_t unit = (size_t)OUT_BYTES[job.kernel], total = (size_t)job.elements * unit, at = 0;
+    Py_ssize_t elements = job.elements;
+    __m256i sums[2];
+    begin_hash(sums);
+    for (; total - at >= HASHED_BYTES + STRIPE; at += HASHED_BYTES) {
+        job.elements = job.first + (Py_ssize_t)(HASHED_BYTES / unit);
+        work_with_avx2(job);
+        add_blocks(sums, (char *)job.out + at, HASHED_BYTES);
+        job.first = job.elements;
+    }
+    job.elements = elements;
+    work_with_avx2(job);
+    return end_hash(sums, (char *)job.out + at, total - at, total);
+}
+static int can_hash(Job job) {
+    int is_long = job.elements * OUT_BYTES[job.kernel] >= LEAST_BYTES;
+    return job.kernel <= ADD_PAIRS && is_long && __builtin_cpu_supports("avx2");
+}
 #else
+static int can_hash(Job job) { return 0; }
+static uint64_t add_and_hash(Job job) { return 0; }
 static double dispatch(Job job) { return work(job); }
 #endif
 
-static PyObject *check_and_work(int kernel, const Py_buffer *inputs, Py_ssize_t count, Py_buffer *out, double number) {
+static PyObject *check_and_work(
+    int kernel, const Py_buffer *inputs, Py_ssize_t count, Py_buffer *out, double number, int wants_hash) {
     int sound = kernel >= 0 && kernel < KERNELS && count > 0 && out->len % OUT_BYTES[kernel] == 0;
     Job job = {(Kernel)kernel, inputs, count, sound ? out->len / OUT_BYTES[kernel] : 0, out->buf, number};
     for (Py_ssize_t i = 0; sound && i < count; i++) sound = inputs[i].len == job.elements * IN_BYTES[kernel];
     if (!sound) return PyErr_Format(PyExc_ValueError, "the inputs and the output differ in length");
-    double largest;
+    double largest = 0;
+    uint64_t hash = 0;
+    int hashes = wants_hash && can_hash(job);
     Py_BEGIN_ALLOW_THREADS
-    largest = dispatch(job);
+    if (hashes) hash = add_and_hash(job);
+    else largest = dispatch(job);
     Py_END_ALLOW_THREADS
+    if (wants_hash) return hashes ? PyLong_FromUnsignedLongLong(hash) : Py_NewRef(Py_None);
     return PyFloat_FromDouble(largest);
 }
 
-/* run(kernel, tuple of inputs, out, number) returns the size of a scaling's largest product, and otherwise 0. */
-static PyObject *run(PyObject *module, PyObject *arguments) {
+static PyObject *parse_and_work(PyObject *arguments, int wants_hash) {
     int kernel;
     double number;
     Py_buffer out;
@@ -202,7 +230,7 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     Py_buffer *inputs = PyMem_New(Py_buffer, count);
     if (inputs) {
         while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), inputs + held, PyBUF_SIMPLE)) held++;
-        if (held == count) result = check_and_work(kernel, inputs, count, &out, number);
+        if (held == count) result = check_and_work(kernel, inputs, count, &out, number, wants_hash);
     } else {
         PyErr_NoMemory();
     }
@@ -211,6 +239,12 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     PyBuffer_Release(&out);
     return result;
 }
+
+/* run(kernel, tuple of inputs, out, number) returns the size of a scaling's largest product, and otherwise 0. */
+static PyObject *run(PyObject *module, PyObject *arguments) { return parse_and_work(arguments, 0); }
+
+/* As run, but it returns the XXH3 hash of a sum, or None if the caller must take that itself. */
+static PyObject *run_and_hash(PyObject *module, PyObject *arguments) { return parse_and_work(arguments, 1); }
 
 /* In the order of NumPy's `sum`. A float32's square is exact in float64, so a fused multiply changes nothing. */
 static double pairwise_squares(const f32 *values, Py_ssize_t count) {
@@ -245,7 +279,8 @@ static PyObject *squares(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
-    {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+    {"run", run, METH_VARARGS, NULL}, {"run_and_hash", run_and_hash, METH_VARARGS, NULL},
+    {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&definition); }

@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 
 from headrace.core.layout import ModelSpec
 from headrace.core.native import int8
+from headrace.core.native.hashing import hash_chunks
 
 Vector = NDArray[Any]
 # Calls a function on slices that cover so many values, each of which starts at a multiple of the last number.
@@ -59,6 +60,19 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
         if start < stop:
             run(kernel, tuple(term[start:stop] for term in terms), out[start:stop], divisor)
     return out
+
+
+def add_and_hash(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor: int = 1) -> int:
+    """As `add`, and returns the sum's checksum. Where all elements are of one kind, that takes no pass."""
+    if lo + len(out) <= model.pairs:
+        kernel: Kernel | None = Kernel.ADD_PAIRS
+    else:
+        kernel = _ADDS[out.dtype.char] if lo >= max(model.pairs, model.blocks * int8.ELEMENTS) else None
+    if kernel is None or run_and_hash is None:
+        add(terms, out, model, lo, divisor)
+    elif (check := run_and_hash(kernel, tuple(terms), out, divisor)) is not None:
+        return check
+    return hash_chunks([out])[0]
 
 
 def scale(source: Vector, factor: float, out: Vector, is_cold: bool = False) -> float:
@@ -186,6 +200,9 @@ def _unify_nans(values: Vector) -> None:
 NATIVE = find_spec("headrace.core.native._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
     import_module("headrace.core.native._sums").run if NATIVE else run_in_numpy
+)
+run_and_hash: Callable[[Kernel, tuple[Vector, ...], Vector, float], int | None] | None = (
+    import_module("headrace.core.native._sums").run_and_hash if NATIVE else None
 )
 squares: Callable[[Vector, int, Vector], None] = (
     import_module("headrace.core.native._sums").squares if NATIVE else squares_in_numpy

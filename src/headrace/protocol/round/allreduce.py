@@ -238,6 +238,9 @@ class AllReduce:
         for lo, hi in unstarted:
             if not own.written.covers(lo, hi):
                 own.unstarted.append((lo, hi))
+            elif len(own.slots) == 1 and self._owners[lo, hi] == self._me:  # it needs no sum and no checksum
+                header = Slice(0, PARTIAL, self.base, 0, partial, lo, hi, own.samples)
+                self._take_input(HeldSlice(header, own.slots[0][lo:hi]), effects)
             elif (lo, hi) not in own.slices:
                 own.slices[lo, hi] = None
                 effects.append(Sum(PARTIAL, partial, lo, hi, own.samples, [s[lo:hi] for s in own.slots]))

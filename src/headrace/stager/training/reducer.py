@@ -11,11 +11,12 @@ from functools import partial
 
 import numpy as np
 
-from headrace.core.columns import Bytes, checksum
+from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING, Link, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import ATTEMPT_BITS, Hail, Message, Slice
-from headrace.core.native.sums import Vector, add
+from headrace.core.native.hashing import hash_chunks
+from headrace.core.native.sums import Vector, add_and_hash
 from headrace.core.stored.records import Decision
 from headrace.protocol.effects import (
     AllReduceEffect,
@@ -274,11 +275,11 @@ class Reducer:
 
 
 def _sum(job: Sum, out: Vector, model: ModelSpec) -> Summed:
-    if out is not job.terms[0]:
-        add(job.terms, out, model, job.lo, job.divisor)
-    return Summed(job, out, checksum(out))
+    if out is job.terms[0]:
+        return Summed(job, out, *hash_chunks([out]))
+    return Summed(job, out, add_and_hash(job.terms, out, model, job.lo, job.divisor))
 
 
 def _store(job: Sum, out: Vector, model: ModelSpec) -> Summed:
     out[:] = job.terms[0]
-    return Summed(job, out, checksum(out))
+    return Summed(job, out, *hash_chunks([out]))

@@ -1,0 +1,60 @@
+"""Large slices are lent to the kernel, which saves the sender a copy: see journal/exchange-roofline.md.
+
+The network card, or a peer on the same machine, then reads the sender's own pages, at some later time. So
+such a payload is held, and its memory is not used again, until the peer says that it has read the frame. Its
+kernel's acknowledgement would not do, as on one machine that comes while the pages are still queued.
+
+A link that breaks is reset before it lets go. Its peer may yet read bytes that have changed. They fail their
+checksum like any others, so they are never delivered.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from importlib import import_module
+from importlib.util import find_spec
+from typing import Any
+
+from headrace.core.messages import FramesRead, Message, Slice
+
+LEAST_LENT_BYTES = 256 << 10  # for less, the pipe costs what the copy would
+TELL_WITHIN_S = 0.1  # nearly always a frame goes the other way sooner, and takes the news along
+
+_NAME = "headrace.core.native._lending"
+lend: Callable[[int, bytes, Any], None] | None = import_module(_NAME).lend if find_spec(_NAME) else None
+
+
+def is_worth_lending(message: Message, payload: tuple[Any, ...], nbytes: int) -> bool:
+    """Other payloads are too rare to matter, and their senders take an empty backlog for their arrival."""
+    return nbytes >= LEAST_LENT_BYTES and len(payload) == 1 and isinstance(message, Slice)
+
+
+class Loans:
+    """One end's account of both directions, by the frames' numbers. Its owner has the lock."""
+
+    def __init__(self) -> None:
+        self.peer_tells = False  # it has threads, as it has shown by numbering a frame
+        self._held: deque[tuple[int, object]] = deque()
+        self._read = self._told = 0  # the peer's frames, up to the last lent one that has been read
+
+    @property
+    def are_out(self) -> bool:
+        return bool(self._held)
+
+    @property
+    def owes_news(self) -> bool:
+        return self._read > self._told
+
+    def hold(self, number: int, payload: object) -> None:
+        self._held.append((number, payload))
+
+    def release(self, below: float) -> None:
+        while self._held and self._held[0][0] < below:
+            self._held.popleft()
+
+    def note_read(self, number: int) -> None:
+        """That frame was lent, and it and all before it have been read."""
+        self._read = number + 1
+
+    def news(self) -> FramesRead:
+        self._told = self._read
+        return FramesRead(self._told)
