@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn
 
+from headrace.core.columns import checksum
 from headrace.core.layout import ModelSpec
 from headrace.core.native import sums
 from headrace.core.native.sums import CHUNK, Kernel, add, scale, widen
@@ -188,3 +189,16 @@ def test_a_nan_in_either_half_of_a_pair_is_refused(place):
     model(torch.randn(3, 4)).sum().backward()
     model.norm.weight.grad[place] = math.nan
     assert not replica.write_gradient(np.empty(replica.spec.elements, np.float32), 3)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("pairs", [0, 1000, 1 << 20])
+def test_a_sum_that_is_hashed_as_it_is_made_has_the_same_bits_and_checksum(dtype, pairs):
+    rng, model = np.random.default_rng(0), ModelSpec(1 << 20, dtype, 0, pairs * (dtype == "float32"))
+    for length in 1, 30, 60, 61, 1024, 1031, 1032, 2047, 2048, 2063, 2064, 2065, 4096, 3 * CHUNK + 5:
+        terms, (fused, plain) = (
+            list(rng.standard_normal((3, length)).astype(dtype)),
+            np.empty((2, length), dtype),
+        )
+        assert sums.add_and_hash(terms, fused, model, 7, 3) == checksum(add(terms, plain, model, 7, 3))
+        assert fused.tobytes() == plain.tobytes()

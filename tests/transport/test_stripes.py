@@ -165,6 +165,14 @@ def test_a_link_over_one_card_gets_more_connections_only_if_its_threads_limit_it
     ends.await_stripes(striping.MOST_STRIPES_A_PATH)
 
 
+@pytest.mark.parametrize(
+    ("cores", "links", "stripes"), [(1, 1, 1), (4, 1, 3), (12, 1, 8), (12, 4, 2), (256, 9, 1), (256, 46, 1)]
+)
+def test_a_node_adds_stripes_only_for_cores_that_its_links_leave_idle(monkeypatch, cores, links, stripes):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
+    assert striping.StripingContext(None, None, None, links=links).most_stripes_a_path == stripes
+
+
 @pytest.mark.parametrize("lacking", ["the secret", "the link's name", "TLS"])
 def test_a_connection_cannot_join_a_link_without(host, link_up, lacking):
     ends, caller = link_up(run=with_tls("all")), Recorder()
