@@ -200,5 +200,5 @@ def test_a_sum_that_is_hashed_as_it_is_made_has_the_same_bits_and_checksum(dtype
             list(rng.standard_normal((3, length)).astype(dtype)),
             np.empty((2, length), dtype),
         )
-        assert sums.add_and_hash(terms, fused, model, 7, 3) == checksum(add(terms, plain, model, 7, 3))
+        assert sums.adding(terms, fused, model, 7, 3)() == checksum(add(terms, plain, model, 7, 3))
         assert fused.tobytes() == plain.tobytes()

@@ -155,7 +155,7 @@ def a_checkpoint_gets_the_number_of_the_version_before(patch):
 
 @plant("P5", "weighted mean")
 def one_slice_counts_a_gradient_twice(patch):
-    wrap(patch, reducer, "add_and_hash", lambda add, terms, *rest: add(terms + terms[2:3], *rest))
+    wrap(patch, reducer, "adding", lambda add, terms, *rest: add(terms + terms[2:3], *rest))
 
 
 @plant("P5", "told 0")

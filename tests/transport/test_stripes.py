@@ -194,7 +194,7 @@ def test_a_dial_falls_back_on_a_card_if_the_usual_address_does_not_answer(host, 
 class QueueStripe:
     """Another transport than TCP."""
 
-    backlog, can_lend = 0, False
+    backlog = 0
 
     def __init__(self, incoming, outgoing, delay_s):
         self.incoming, self.outgoing, self.delay_s = incoming, outgoing, delay_s
@@ -213,7 +213,7 @@ class QueueStripe:
     def fence(self):
         self.incoming.put(None)
 
-    def close(self, reset):
+    def close(self):
         self.finish()
 
 

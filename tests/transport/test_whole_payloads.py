@@ -1,4 +1,4 @@
-"""A stripe's thread reads a large payload in one call, and hashes it on the way."""
+"""A stripe's thread, native or Python's, reads a large payload in one call, and hashes it on the way."""
 
 import socket
 import threading
@@ -9,15 +9,17 @@ import pytest
 import xxhash
 
 from headrace.core.messages import Slice
-from headrace.core.native import hashing
+from headrace.core.native import tasks
 from headrace.transport.frames import READ_BYTES, BadFrame, Inbox, Outbox
+from headrace.transport.link_threads import LinkThreads
+from headrace.transport.loop import Loop
 from headrace.transport.stripe import TcpStripe
 
 
 @pytest.fixture(autouse=True, params=["as built", "without C"])
 def either_way(request, monkeypatch):
     if request.param == "without C":
-        monkeypatch.setattr(hashing, "receive", None)
+        monkeypatch.setattr(tasks, "NATIVE", False)
 
 
 def framed(payloads):
@@ -38,11 +40,19 @@ def received(stream, random):
 
     sender = threading.Thread(target=send)
     sender.start()
-    with ours:
-        stripe, payloads = TcpStripe(ours, Inbox(), Outbox(), ""), []
-        while arrived := stripe.read(lambda _, nbytes: np.empty(nbytes, np.uint8)):
-            payloads.append(arrived[1].tobytes())
+    loop, payloads, ends = Loop(), [], []
+    threads = LinkThreads(
+        loop,
+        lambda _, nbytes: np.empty(nbytes, np.uint8),
+        lambda _, payload: payloads.append(payload.tobytes()),
+        lambda failure: (ends.append(failure), threads.stop(), loop.stop()),
+    )
+    threads.add(TcpStripe(ours, Inbox(), Outbox(), ""))
+    loop.run()
+    loop.close()
     sender.join()
+    if isinstance(ends[0], BadFrame):
+        raise ends[0]
     return payloads
 
 

@@ -47,7 +47,7 @@ class Link(Protocol):
         """While held, a link that is up is not read, though what was read before may still be delivered."""
 
     def use_threads(self) -> None:
-        """Have threads of its own move this link's bytes. The receiver's `place` is then called on one."""
+        """Have other threads move this link's bytes. The receiver's `place` may then be called on one."""
 
     def cancel(self, keep: Callable[[Message], bool]) -> None:
         """Messages that are still queued whole, and that `keep` does not want, need not be sent."""

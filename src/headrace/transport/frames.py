@@ -19,7 +19,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
 from headrace.core.messages import Cargo, Message, all_messages
-from headrace.core.native import hashing
+from headrace.core.native import tasks
 from headrace.transport.machine import RAM_BYTES
 from headrace.transport.tls import Stream
 
@@ -57,10 +57,10 @@ def wire_bytes(message: Message) -> int:
 class Outbox:
     """Frames that the kernel has not taken yet. A buffer is let go as soon as it has."""
 
-    __slots__ = ("_buffers", "nbytes")
+    __slots__ = ("buffers", "nbytes")
 
     def __init__(self) -> None:
-        self._buffers: deque[bytes | memoryview] = deque()
+        self.buffers: deque[bytes | memoryview] = deque()
         self.nbytes = 0
 
     def add(self, message: Message, payload: tuple[Any, ...]) -> None:
@@ -74,13 +74,13 @@ class Outbox:
         if len(body) > MAX_MESSAGE_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
             raise ValueError(f"this {type(message).__name__} is too large to send")
         head = frame(body, payload_bytes)
-        self._buffers.append(head)
-        self._buffers += parts
+        self.buffers.append(head)
+        self.buffers += parts
         self.nbytes += len(head) + payload_bytes
 
     def write(self, sock: Stream) -> None:
         """Send as much as one system call takes, which may be nothing."""
-        buffers = self._buffers
+        buffers = self.buffers
         whole = self.nbytes <= WRITE_BYTES and len(buffers) <= WRITE_BUFFERS
         try:
             sent = sock.sendmsg(buffers if whole else self._front(), (), _NO_SIGNAL)
@@ -88,22 +88,16 @@ class Outbox:
             return
         self.skip(sent)
 
-    def lend(self, sock: socket.socket, lend: Callable[[int, bytes, Any], None]) -> None:
-        """Send everything on a socket that blocks, and the last buffer by lending it: see lending.py."""
-        last = self._buffers.pop()
-        lend(sock.fileno(), self.peek(), last)
-        self.clear()
-
     def peek(self) -> bytes:
         """A copy of all that is waiting."""
-        return b"".join(self._buffers)
+        return b"".join(self.buffers)
 
     def copy_buffers(self) -> None:
-        self._buffers = deque(map(bytes, self._buffers))
+        self.buffers = deque(map(bytes, self.buffers))
 
     def skip(self, sent: int) -> None:
         """Drop this many bytes from the front, because they have been sent."""
-        buffers = self._buffers
+        buffers = self.buffers
         self.nbytes -= sent
         if not self.nbytes:
             buffers.clear()
@@ -113,13 +107,13 @@ class Outbox:
         buffers[0] = memoryview(buffers[0])[sent:]
 
     def clear(self) -> None:
-        self._buffers.clear()
+        self.buffers.clear()
         self.nbytes = 0
 
     def _front(self) -> list[bytes | memoryview]:
         front: list[bytes | memoryview] = []
         room = WRITE_BYTES
-        for buffer in self._buffers:
+        for buffer in self.buffers:
             front.append(buffer if len(buffer) <= room else memoryview(buffer)[:room])
             room -= len(buffer)
             if room <= 0 or len(front) == WRITE_BUFFERS:
@@ -178,10 +172,6 @@ class Inbox:
         if missing is None:
             count = sock.recv_into(staging[kept:] if kept else staging)
             self._end += count
-        elif self.whole_payloads and hashing.receive and len(missing) > READ_BYTES:
-            if (digest := hashing.receive(sock.fileno(), self._bulk, len(missing))) is None:
-                return 0
-            count, self._digest, self._missing = len(missing), digest, None
         elif self.whole_payloads:
             assert isinstance(sock, socket.socket)
             count = sock.recv_into(missing, 0, socket.MSG_WAITALL)
@@ -194,6 +184,19 @@ class Inbox:
             self._end = max(0, count - len(missing))
             self._filled(missing, count - self._end)
         return count
+
+    @property
+    def missing_bytes(self) -> int:
+        """Of the bulk that has begun, if any."""
+        return 0 if self._missing is None else len(self._missing)
+
+    def receiving(self, fd: int) -> tasks.Task[int | OSError]:
+        """In place of `read`, a task that reads all the rest of the bulk. Then call `note_received`."""
+        assert self._bulk is not None
+        return tasks.receiving(fd, self._bulk, len(self._bulk) - self.missing_bytes)
+
+    def note_received(self, digest: int) -> None:
+        self._missing, self._digest = None, digest
 
     def feed(self, frames: bytes) -> None:
         """Take bytes that arrived in the handshake, at most STAGING_BYTES, in place of a first `read`."""

@@ -9,18 +9,12 @@ checksum like any others, so they are never delivered.
 """
 
 from collections import deque
-from collections.abc import Callable
-from importlib import import_module
-from importlib.util import find_spec
 from typing import Any
 
 from headrace.core.messages import FramesRead, Message, Slice
 
 LEAST_LENT_BYTES = 256 << 10  # for less, the pipe costs what the copy would
 TELL_WITHIN_S = 0.1  # nearly always a frame goes the other way sooner, and takes the news along
-
-_NAME = "headrace.core.native._lending"
-lend: Callable[[int, bytes, Any], None] | None = import_module(_NAME).lend if find_spec(_NAME) else None
 
 
 def is_worth_lending(message: Message, payload: tuple[Any, ...], nbytes: int) -> bool:
@@ -29,10 +23,10 @@ def is_worth_lending(message: Message, payload: tuple[Any, ...], nbytes: int) ->
 
 
 class Loans:
-    """One end's account of both directions, by the frames' numbers. Its owner has the lock."""
+    """One end's account of both directions, by the frames' numbers."""
 
     def __init__(self) -> None:
-        self.peer_tells = False  # it has threads, as it has shown by numbering a frame
+        self.peer_tells = False  # it has said that it will: see `FrameNumber`
         self._held: deque[tuple[int, object]] = deque()
         self._read = self._told = 0  # the peer's frames, up to the last lent one that has been read
 
@@ -47,7 +41,7 @@ class Loans:
     def hold(self, number: int, payload: object) -> None:
         self._held.append((number, payload))
 
-    def release(self, below: float) -> None:
+    def release(self, below: int) -> None:
         while self._held and self._held[0][0] < below:
             self._held.popleft()
 

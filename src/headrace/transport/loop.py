@@ -7,13 +7,16 @@ import os
 import signal
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from typing import Any, TypeVar
 
 import uvloop
+
+from headrace.core.native.tasks import Crew, Task
 
 T = TypeVar("T")
 Action = Callable[[], object]
@@ -21,6 +24,7 @@ Action = Callable[[], object]
 # Set where SIGTERM is a scheduler's notice to every process, of which the launcher makes an orderly close.
 NOTICE_VARIABLE = "HEADRACE_TERM_IS_NOTICE"
 WORKER_THREADS = 8
+SOCKET_THREADS = 1 << 16  # as many as there are tasks, since any may wait for a paused peer
 ROUND_UP_S = 0.00051  # uvloop rounds a delay to the nearest millisecond
 
 
@@ -28,6 +32,8 @@ class Loop:
     def __init__(self) -> None:
         self._uv = uvloop.new_event_loop()
         self._workers = ThreadPoolExecutor(WORKER_THREADS, "headrace-worker")
+        self._crews: dict[int, Crew] = {}  # by the most threads that each may have
+        self._native_workers = min(WORKER_THREADS, len(os.sched_getaffinity(0)))
         self._after_poll: list[Action] = []
         self._failure: BaseException | None = None
         self._stopping = False
@@ -66,11 +72,17 @@ class Loop:
 
     def in_thread(self, work: Callable[[], T], done: Callable[[T], None]) -> None:
         """Run `work` on a worker thread, then `done` with its result on the loop."""
+        if isinstance(work, Task):
+            return self._crew(self._native_workers).start(work, done)
 
         def report(future: Future[T]) -> None:
             self.post(lambda: done(future.result()))
 
         self._workers.submit(work).add_done_callback(report)
+
+    def on_socket(self, task: Task[T], done: Callable[[T], None]) -> None:
+        """As `in_thread`, but it waits for no other task."""
+        self._crew(SOCKET_THREADS).start(task, done)
 
     def run(self) -> None:
         """Run until `stop`. Raises what a callback raised, and SystemExit on SIGTERM or SIGINT."""
@@ -95,7 +107,21 @@ class Loop:
 
     def close(self) -> None:
         self._workers.shutdown()
+        for crew in self._crews.values():
+            self.unwatch(crew.bell)
         self._uv.close()
+        self._crews.clear()
+
+    def _crew(self, most_threads: int) -> Crew:
+        if (crew := self._crews.get(most_threads)) is None:
+            crew = self._crews[most_threads] = Crew(most_threads)
+            self.watch(crew.bell, partial(self._collect, crew))
+        return crew
+
+    def _collect(self, crew: Crew) -> None:
+        ended = deque(crew.collect())
+        while ended:  # each result's memory is let go before the next is handled
+            self._call(partial(*ended.popleft()))
 
     def _call(self, action: Action) -> None:
         # uvloop finishes its turn before it stops, and nothing may act on a state that is half changed.

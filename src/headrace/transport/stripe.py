@@ -1,8 +1,9 @@
 """`Stripe`, one of the connections that carry a link's frames, and its implementation on TCP.
 
-This is the only code that moves the bytes of a large model between nodes, so another transport, such as RDMA,
-would implement just this. Order, sharing out and failures are dealt with above it, in link_threads.py and
-striping.py. A payload is read where it lies, and is written straight to where the receiver wants it.
+Only stripes move the bytes of a large model between nodes, so another transport, such as RDMA, would
+implement just this. Order, sharing out and failures are dealt with above it, in link_threads.py and
+striping.py. A payload is read where it lies, and is written straight to where the receiver wants it. Where
+the native tasks are built, pump.py works a plain socket in place of `read` and `write`.
 """
 
 import select
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple, Protocol
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import Message
-from headrace.transport import lending, sockets
+from headrace.transport import sockets
 from headrace.transport.frames import Inbox, Outbox
 from headrace.transport.rate_caps import Flow
 from headrace.transport.tls import Stream
@@ -49,17 +50,8 @@ class Stripe(Protocol):
     def backlog(self) -> int:
         """The bytes that `write` has yet to get rid of."""
 
-    @property
-    def can_lend(self) -> bool: ...
-
     def write(self, *frames: Frame) -> None:
         """Returns once their payloads may change."""
-
-    def lend(self, *frames: Frame) -> None:
-        """As `write`, but the last payload may be read until the peer has that frame: see lending.py."""
-
-    def was_reset(self) -> bool:
-        """Whether the peer has broken it off, and so may have used again what it had lent."""
 
     def finish(self) -> None:
         """Nothing more will be written."""
@@ -73,15 +65,15 @@ class Stripe(Protocol):
     def fence(self) -> None:
         """Break it, from any thread. Once `read` has returned, nothing lands in memory any more (I10)."""
 
-    def close(self, reset: bool = False) -> None:
-        """Called when neither thread uses it any longer. With `reset`, nothing more of it is sent."""
+    def close(self) -> None:
+        """Called when neither thread uses it any longer."""
 
 
 class TcpStripe:
     """Takes over a proved socket, with whatever was read from it or queued for it so far."""
 
     def __init__(self, sock: Stream, inbox: Inbox, outbox: Outbox, card: str) -> None:
-        self.sock, self._inbox, self._outbox = sock, inbox, outbox
+        self.sock, self.inbox, self.outbox = sock, inbox, outbox
         self.card = card  # the peer's, by its IP address
         self.flow = Flow()
         self._is_fenced = False
@@ -90,42 +82,32 @@ class TcpStripe:
 
     @property
     def backlog(self) -> int:
-        return self._outbox.nbytes
-
-    @property
-    def can_lend(self) -> bool:
-        return self.is_plain and lending.lend is not None
+        return self.outbox.nbytes
 
     def write(self, *frames: Frame) -> None:
-        self._write(frames, None)
+        try:
+            for message, payload in frames:
+                self.outbox.add(message, payload)
+            while self.outbox.nbytes:
+                self.outbox.write(self.sock)
+        except OSError:
+            self.give_up_writing()
+            raise
 
-    def lend(self, *frames: Frame) -> None:
-        self._write(frames, lending.lend)
+    def give_up_writing(self) -> None:
+        self.outbox.clear()
+        self._shut()  # the reader takes what has arrived, and then finds the end
 
     def was_reset(self) -> bool:
         (hang_ups := select.poll()).register(self.sock, select.POLLHUP)
         return bool(hang_ups.poll(0))
 
-    def _write(self, frames: tuple[Frame, ...], lend: Callable[[int, bytes, Any], None] | None) -> None:
-        try:
-            for message, payload in frames:
-                self._outbox.add(message, payload)
-            if lend:
-                assert isinstance(self.sock, socket.socket)
-                self._outbox.lend(self.sock, lend)
-            while self._outbox.nbytes:
-                self._outbox.write(self.sock)
-        except OSError:
-            self._outbox.clear()
-            self._shut()  # the reader takes what has arrived, and then finds the end
-            raise
-
     def finish(self) -> None:
         self.sock.shutdown(socket.SHUT_WR)
 
     def read(self, place: Place) -> tuple[Message, Bytes] | None:
-        while not (arrived := self._inbox.pop(place)):
-            if self._is_fenced or not self._inbox.read(self.sock):
+        while not (arrived := self.inbox.pop(place)):
+            if self._is_fenced or not self.inbox.read(self.sock):
                 break
         return arrived
 
@@ -137,9 +119,10 @@ class TcpStripe:
         self._shut()
 
     def close(self, reset: bool = False) -> None:
+        """With `reset`, what the kernel has not sent yet never is."""
         if reset:
             sockets.reset_at_close(self.sock)
-        self._inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
+        self.inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
         self.sock.close()
 
     def _shut(self) -> None:

@@ -143,10 +143,10 @@ def a_commit_is_never_stored():
 def an_owner_adds_a_partial_sum_twice():
     from headrace.stager.training import reducer
 
-    def add(terms, out, model, lo, divisor=1, original=reducer.add_and_hash):
+    def add(terms, out, model, lo, divisor=1, original=reducer.adding):
         return original([*terms, terms[-1]], out, model, lo, divisor)
 
-    reducer.add_and_hash = add
+    reducer.adding = add
 
 
 def a_changed_gradient_is_not_sent_again():

@@ -22,6 +22,7 @@ class FrameNumber(Message):
     number: Natural
     is_end: bool = False
     is_lent: bool = False  # the sender holds that frame's payload until it hears `FramesRead`
+    may_be_lent_to: bool = False  # the sender will say `FramesRead` of frames that come the other way
 
 
 class FramesRead(Message):

@@ -5,11 +5,8 @@
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <sys/socket.h>
 
 #include "_xxh3.h"
-
-enum { PART_BYTES = 256 << 10 };
 
 AVX2 static uint64_t hash_of(const char *bytes, size_t size) {
     __m256i sums[2];
@@ -49,39 +46,10 @@ static PyObject *hashes(PyObject *module, PyObject *buffers) {
     return result;
 }
 
-/* receive(fd, buffer, missing) reads the end of the buffer from a socket that blocks, and hashes each part while it
- * is in the cache. It returns the whole buffer's hash, or None if the stream ends first. */
-AVX2 static PyObject *receive(PyObject *module, PyObject *arguments) {
-    int fd;
-    Py_buffer view;
-    Py_ssize_t missing, hashed = 0, count = 1;
-    if (!PyArg_ParseTuple(arguments, "iw*n", &fd, &view, &missing)) return NULL;
-    Py_ssize_t filled = view.len - missing;
-    if (view.len < LEAST_BYTES || filled < 0 || filled > view.len) count = -1, errno = EINVAL;
-    char *bytes = view.buf;
-    __m256i sums[2];
-    begin_hash(sums);
-    Py_BEGIN_ALLOW_THREADS
-    while (count > 0 && filled < view.len) {
-        Py_ssize_t size = Py_MAX(0, filled - hashed - STRIPE) / BLOCK * BLOCK;
-        add_blocks(sums, bytes + hashed, (size_t)size);
-        do count = recv(fd, bytes + filled, (size_t)Py_MIN(view.len - filled, PART_BYTES), MSG_WAITALL);
-        while (count < 0 && errno == EINTR);
-        hashed += size, filled += count;
-    }
-    Py_END_ALLOW_THREADS
-    PyObject *result = count < 0 ? PyErr_SetFromErrno(PyExc_OSError) : count ? NULL : Py_NewRef(Py_None);
-    if (count > 0)
-        result = PyLong_FromUnsignedLongLong(end_hash(sums, bytes + hashed, (size_t)(filled - hashed), (size_t)filled));
-    PyBuffer_Release(&view);
-    return result;
-}
-
 static PyObject *usable(PyObject *module, PyObject *unused) { return PyBool_FromLong(__builtin_cpu_supports("avx2")); }
 
 static PyMethodDef methods[] = {
-    {"hashes", hashes, METH_VARARGS, NULL}, {"receive", receive, METH_VARARGS, NULL},
-    {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
+    {"hashes", hashes, METH_VARARGS, NULL}, {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_hashes", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__hashes(void) { return PyModuleDef_Init(&definition); }

@@ -14,6 +14,7 @@
 #include <stdint.h>
 #include <string.h>
 #ifdef __x86_64__
+#include "_task.h"
 #include "_xxh3.h"
 #endif
 
@@ -177,50 +178,54 @@ INLINE double work(Job job) {
 __attribute__((target("avx2"))) static double work_with_avx2(Job job) { return work(job); }
 static double dispatch(Job job) { return __builtin_cpu_supports("avx2") ? work_with_avx2(job) : work(job); }
 
-/* Each part of a sum is hashed while it is in the core's nearest cache. */
-AVX2 static uint64_t add_and_hash(Job job) {
-    size_t unit = (size_t)OUT_BYTES[job.kernel], total = (size_t)job.elements * unit, at = 0;
-    Py_ssize_t elements = job.elements;
+/* Each part of the sum is hashed while it is in the core's nearest cache. */
+AVX2 static void add_and_hash(Task *task) {
+    Py_buffer *out = task->views + task->count - 1;
+    Py_ssize_t unit = OUT_BYTES[task->code], at = 0;
+    Job job = {(Kernel)task->code, task->views, task->count - 1, 0, out->buf, task->number};
     __m256i sums[2];
     begin_hash(sums);
-    for (; total - at >= HASHED_BYTES + STRIPE; at += HASHED_BYTES) {
-        job.elements = job.first + (Py_ssize_t)(HASHED_BYTES / unit);
+    for (; out->len - at >= HASHED_BYTES + STRIPE; at += HASHED_BYTES, job.first = job.elements) {
+        job.elements += HASHED_BYTES / unit;
         work_with_avx2(job);
-        add_blocks(sums, (char *)job.out + at, HASHED_BYTES);
-        job.first = job.elements;
+        add_blocks(sums, (char *)out->buf + at, HASHED_BYTES);
     }
-    job.elements = elements;
+    job.elements = out->len / unit;
     work_with_avx2(job);
-    return end_hash(sums, (char *)job.out + at, total - at, total);
+    task->hash = end_hash(sums, (char *)out->buf + at, (size_t)(out->len - at), (size_t)out->len);
 }
-static int can_hash(Job job) {
-    int is_long = job.elements * OUT_BYTES[job.kernel] >= LEAST_BYTES;
-    return job.kernel <= ADD_PAIRS && is_long && __builtin_cpu_supports("avx2");
+
+/* adding(kernel, (*terms, out), divisor) returns a task, whose result is the sum's hash: see _task.h. */
+static PyObject *adding(PyObject *module, PyObject *arguments) {
+    int kernel;
+    double divisor;
+    PyObject *arrays;
+    if (!PyArg_ParseTuple(arguments, "iO!d", &kernel, &PyTuple_Type, &arrays, &divisor)) return NULL;
+    Task *task = new_task(add_and_hash, arrays, 1, kernel, divisor);
+    if (!task) return NULL;
+    Py_ssize_t size = task->views->len;
+    int sound = kernel >= 0 && kernel <= ADD_PAIRS && task->count > 1 && size >= LEAST_BYTES && size % OUT_BYTES[kernel] == 0;
+    for (Py_ssize_t i = 1; i < task->count; i++) sound &= task->views[i].len == size;
+    return capsule_if(sound, task);
 }
 #else
-static int can_hash(Job job) { return 0; }
-static uint64_t add_and_hash(Job job) { return 0; }
 static double dispatch(Job job) { return work(job); }
 #endif
 
-static PyObject *check_and_work(
-    int kernel, const Py_buffer *inputs, Py_ssize_t count, Py_buffer *out, double number, int wants_hash) {
+static PyObject *check_and_work(int kernel, const Py_buffer *inputs, Py_ssize_t count, Py_buffer *out, double number) {
     int sound = kernel >= 0 && kernel < KERNELS && count > 0 && out->len % OUT_BYTES[kernel] == 0;
     Job job = {(Kernel)kernel, inputs, count, sound ? out->len / OUT_BYTES[kernel] : 0, out->buf, number};
     for (Py_ssize_t i = 0; sound && i < count; i++) sound = inputs[i].len == job.elements * IN_BYTES[kernel];
     if (!sound) return PyErr_Format(PyExc_ValueError, "the inputs and the output differ in length");
-    double largest = 0;
-    uint64_t hash = 0;
-    int hashes = wants_hash && can_hash(job);
+    double largest;
     Py_BEGIN_ALLOW_THREADS
-    if (hashes) hash = add_and_hash(job);
-    else largest = dispatch(job);
+    largest = dispatch(job);
     Py_END_ALLOW_THREADS
-    if (wants_hash) return hashes ? PyLong_FromUnsignedLongLong(hash) : Py_NewRef(Py_None);
     return PyFloat_FromDouble(largest);
 }
 
-static PyObject *parse_and_work(PyObject *arguments, int wants_hash) {
+/* run(kernel, tuple of inputs, out, number) returns the size of a scaling's largest product, and otherwise 0. */
+static PyObject *run(PyObject *module, PyObject *arguments) {
     int kernel;
     double number;
     Py_buffer out;
@@ -230,7 +235,7 @@ static PyObject *parse_and_work(PyObject *arguments, int wants_hash) {
     Py_buffer *inputs = PyMem_New(Py_buffer, count);
     if (inputs) {
         while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), inputs + held, PyBUF_SIMPLE)) held++;
-        if (held == count) result = check_and_work(kernel, inputs, count, &out, number, wants_hash);
+        if (held == count) result = check_and_work(kernel, inputs, count, &out, number);
     } else {
         PyErr_NoMemory();
     }
@@ -239,12 +244,6 @@ static PyObject *parse_and_work(PyObject *arguments, int wants_hash) {
     PyBuffer_Release(&out);
     return result;
 }
-
-/* run(kernel, tuple of inputs, out, number) returns the size of a scaling's largest product, and otherwise 0. */
-static PyObject *run(PyObject *module, PyObject *arguments) { return parse_and_work(arguments, 0); }
-
-/* As run, but it returns the XXH3 hash of a sum, or None if the caller must take that itself. */
-static PyObject *run_and_hash(PyObject *module, PyObject *arguments) { return parse_and_work(arguments, 1); }
 
 /* In the order of NumPy's `sum`. A float32's square is exact in float64, so a fused multiply changes nothing. */
 static double pairwise_squares(const f32 *values, Py_ssize_t count) {
@@ -279,8 +278,10 @@ static PyObject *squares(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
-    {"run", run, METH_VARARGS, NULL}, {"run_and_hash", run_and_hash, METH_VARARGS, NULL},
-    {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+#ifdef __x86_64__
+    {"adding", adding, METH_VARARGS, NULL},
+#endif
+    {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&definition); }

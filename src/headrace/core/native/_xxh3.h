@@ -1,4 +1,4 @@
-/* The 64-bit XXH3 hash of over 240 bytes, with no seed, for _hashes.c, _sums.c and _steps.c. */
+/* The 64-bit XXH3 hash of over 240 bytes, with no seed, for the modules that hash as they go. */
 #include <stdint.h>
 #include <string.h>
 #ifdef __x86_64__

@@ -32,7 +32,6 @@ MOST_THREADS = 4  # with the caller's; more would only compete for the memory's 
 
 _native = import_module("headrace.core.native._hashes") if find_spec("headrace.core.native._hashes") else None
 NATIVE = bool(_native and _native.usable())
-receive = _native.receive if NATIVE and _native else None  # see _hashes.c
 
 
 def hash_array(array: NDArray[Any]) -> int:

@@ -20,8 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.layout import ModelSpec
-from headrace.core.native import int8
-from headrace.core.native.hashing import hash_chunks
+from headrace.core.native import int8, tasks
+from headrace.core.native.hashing import LEAST_NATIVE_BYTES, hash_chunk
 
 Vector = NDArray[Any]
 # Calls a function on slices that cover so many values, each of which starts at a multiple of the last number.
@@ -62,17 +62,18 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
     return out
 
 
-def add_and_hash(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor: int = 1) -> int:
-    """As `add`, and returns the sum's checksum. Where all elements are of one kind, that takes no pass."""
-    if lo + len(out) <= model.pairs:
-        kernel: Kernel | None = Kernel.ADD_PAIRS
-    else:
-        kernel = _ADDS[out.dtype.char] if lo >= max(model.pairs, model.blocks * int8.ELEMENTS) else None
-    if kernel is None or run_and_hash is None:
-        add(terms, out, model, lo, divisor)
-    elif (check := run_and_hash(kernel, tuple(terms), out, divisor)) is not None:
-        return check
-    return hash_chunks([out])[0]
+def adding(
+    terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor: int = 1
+) -> Callable[[], int]:
+    """The call that does `add`, and returns the sum's checksum.
+
+    If all the elements are of one kind, that is a native task, and the checksum takes no pass of its own.
+    """
+    is_paired, is_plain = lo + len(out) <= model.pairs, lo >= max(model.pairs, model.blocks * int8.ELEMENTS)
+    if _adding and (is_paired or is_plain) and out.nbytes >= LEAST_NATIVE_BYTES:
+        kernel = Kernel.ADD_PAIRS if is_paired else _ADDS[out.dtype.char]
+        return tasks.Task(_adding(kernel, (*terms, out), divisor))
+    return lambda: hash_chunk(add(terms, out, model, lo, divisor))
 
 
 def scale(source: Vector, factor: float, out: Vector, is_cold: bool = False) -> float:
@@ -201,9 +202,7 @@ NATIVE = find_spec("headrace.core.native._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
     import_module("headrace.core.native._sums").run if NATIVE else run_in_numpy
 )
-run_and_hash: Callable[[Kernel, tuple[Vector, ...], Vector, float], int | None] | None = (
-    import_module("headrace.core.native._sums").run_and_hash if NATIVE else None
-)
+_adding = import_module("headrace.core.native._sums").adding if NATIVE and tasks.NATIVE else None
 squares: Callable[[Vector, int, Vector], None] = (
     import_module("headrace.core.native._sums").squares if NATIVE else squares_in_numpy
 )

@@ -6,6 +6,7 @@ on the spot, which takes less time than waking a thread would.
 
 from collections import deque
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -15,8 +16,8 @@ from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING, Link, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import ATTEMPT_BITS, Hail, Message, Slice
-from headrace.core.native.hashing import hash_chunks
-from headrace.core.native.sums import Vector, add_and_hash
+from headrace.core.native.sums import Vector, adding
+from headrace.core.native.tasks import checksum_of
 from headrace.core.stored.records import Decision
 from headrace.protocol.effects import (
     AllReduceEffect,
@@ -175,18 +176,12 @@ class Reducer:
         if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage <= MEAN:
             self._view.recorder.stretch(f"{STAGES[message.stage]} {how}", message.base)
 
-    def _timed(
-        self, work: Callable[[Sum, Vector, ModelSpec], Summed], job: Sum, out: Vector, model: ModelSpec
-    ) -> Summed:
-        with self._view.recorder.span(f"sum for stage {job.stage}" if work is _sum else "copy of the mean"):
-            return work(job, out, model)
-
     @property
     def _model(self) -> ModelSpec:
         assert self._view.layout.model is not None
         return self._view.layout.model
 
-    def _start(self, job: Sum, work: Callable[[Sum, Vector, ModelSpec], Summed]) -> None:
+    def _start(self, job: Sum, plan: Callable[[Sum, Vector, ModelSpec], Callable[[], int]]) -> None:
         view, model, out = self._view, self._model, job.terms[0]
         result = self._results[job.tag] if job.stage == MEAN else None
         if result:
@@ -196,17 +191,23 @@ class Reducer:
                 self.links.fence(stalled)
         elif len(job.terms) > 1:
             out = view.memory.scratch(out.nbytes).view(model.dtype)
-        if view.recorder.on:
-            work = partial(self._timed, work)
+        work, span = plan(job, out, model), None
+        if view.recorder.on:  # with the wait for a thread
+            name = f"sum for stage {job.stage}" if plan is _sum else "copy of the mean"
+            (span := ExitStack()).enter_context(view.recorder.span(name))
         if view.uses_threads and len(job.terms) * out.nbytes >= WORKERS_FROM_BYTES:
-            view.host.in_thread(partial(work, job, out, model), partial(self._on_summed, result))
+            view.host.in_thread(work, partial(self._on_summed, result, job, out, span))
         else:
-            self.step(work(job, out, model))
+            self._on_summed(result, job, out, span, work())
 
-    def _on_summed(self, result: Result | None, summed: Summed) -> None:
+    def _on_summed(
+        self, result: Result | None, job: Sum, out: Vector, span: ExitStack | None, check: int
+    ) -> None:
         """An attempt that was dropped and opened again has another vector, which this sum did not fill."""
-        if result is None or result is self._results.get(summed.job.tag):
-            self.step(summed)
+        if span:
+            span.close()
+        if result is None or result is self._results.get(job.tag):
+            self.step(Summed(job, out, check))
 
     # Links.
 
@@ -245,7 +246,7 @@ class Reducer:
         return nbytes * model.elements == (message.hi - message.lo) * model.nbytes
 
     def _place(self, link: Link, message: Slice, nbytes: int) -> Bytes:
-        """Runs on the link's own thread. A slice of the mean goes straight into the result, if it can.
+        """May run on the link's own thread. A slice of the mean goes straight into the result, if it can.
 
         A frame that a paused peer leaves half sent keeps hold of that vector, so the vector is not used for
         anything else until the frame ends or its link does (I10).
@@ -274,12 +275,14 @@ class Reducer:
             self.step(Received(peer, message, payload.view(self._model.dtype), in_place))
 
 
-def _sum(job: Sum, out: Vector, model: ModelSpec) -> Summed:
-    if out is job.terms[0]:
-        return Summed(job, out, *hash_chunks([out]))
-    return Summed(job, out, add_and_hash(job.terms, out, model, job.lo, job.divisor))
+def _sum(job: Sum, out: Vector, model: ModelSpec) -> Callable[[], int]:
+    """The call that fills `out`, and returns its checksum."""
+    return checksum_of(out) if out is job.terms[0] else adding(job.terms, out, model, job.lo, job.divisor)
 
 
-def _store(job: Sum, out: Vector, model: ModelSpec) -> Summed:
-    out[:] = job.terms[0]
-    return Summed(job, out, *hash_chunks([out]))
+def _store(job: Sum, out: Vector, model: ModelSpec) -> Callable[[], int]:
+    def store() -> int:
+        out[:] = job.terms[0]
+        return checksum_of(out)()
+
+    return store
