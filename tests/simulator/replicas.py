@@ -27,7 +27,8 @@ def check_swap(truth: Truth, old: CommitPointer, alive: dict[str, TrainingLoop],
 def _check_main(main: int, alive: dict[str, TrainingLoop]) -> None:
     """One that has left keeps its lease for good. Any other's has ended before the role moves."""
     for name, loop in alive.items():
-        is_linked = loop.id == main and loop._link is not None and loop._link.peer.process.alive
+        stager = getattr(loop._link.peer, "process", None) if loop._link else None  # None until it accepts
+        is_linked = loop.id == main and loop._link is not None and (stager is None or stager.alive)
         if is_linked and loop._process.now() < loop.driver.lease_until < math.inf:
             raise Broken("G13", f"{name} was replaced as the main trainer while it held its lease")
 
