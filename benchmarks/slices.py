@@ -102,6 +102,7 @@ class Node:
         action()
         while self._later:
             self._later.pop()()
+        self._context.write_gathered()
         self._spent_s += time.thread_time() - began
 
 

@@ -9,12 +9,12 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import Bye, Dismiss, LoggedUpdate, Taken, WantBatch
+from headrace.core.messages import Bye, Dismiss, LoggedUpdate, Slice, Taken, WantBatch
 from headrace.core.settings.config import Config, RunSettings
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Decision
 from headrace.transport.blocking import Connection
-from headrace.transport.frames import STAGING_BYTES
+from headrace.transport.frames import STAGING_BYTES, Outbox
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.memory import Arena, ArenaView
 from tests.transport.rig import ANY_PORT, RUN, Echo, Recorder, cargo, idle, noise, off_loop, until
@@ -284,3 +284,22 @@ def test_a_refused_peer_with_shared_memory_is_not_down_until_it_hangs_up(host, l
         idle(host, 0.05)
         assert (server.messages, server.down) == ([Bye(), Taken(1)], [])
     until(host, lambda: server.down)
+
+
+def test_small_slices_of_one_turn_share_a_write_and_keep_their_order(host, monkeypatch):
+    listener, dialer, writes, write = Recorder(), Recorder(), [], Outbox.write
+    link = host.dial(host.listen(ANY_PORT, listener, limit=1), dialer, bulk=True)
+    link.send(Taken(0))
+    until(host, lambda: listener.messages)
+    monkeypatch.setattr(Outbox, "write", lambda outbox, sock: writes.append(write(outbox, sock)))
+    payload = noise(1000)
+    slices = [Slice(checksum(payload), 0, 0, 0, source, 0, 250) for source in range(6)]
+    for piece in slices[:3]:
+        link.send(piece, payload)
+    link.send(Taken(1))  # anything else goes at once
+    assert len(writes) == 1
+    for piece in slices[3:]:
+        link.send(piece, payload)
+    link.finish()
+    until(host, lambda: listener.down)
+    assert listener.messages == [Taken(0), *slices[:3], Taken(1), *slices[3:]] and len(writes) == 2

@@ -35,6 +35,7 @@ from headrace.core.messages import (
     OwnCards,
     Padding,
     Redirect,
+    Slice,
     StagerJoin,
     Unavailable,
     WantStripes,
@@ -57,6 +58,7 @@ OPEN_TICKS = 20  # to connect and be proved
 FINISH_TICKS = 40  # for a finished link's peer to take some more of it
 CROWDED_TICKS = 4  # to follow a good greeting with the proof, when others wait for the place
 READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
+GATHERED_BYTES = 128 << 10  # of small slices for one peer, which share a write and its packets
 # Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
 # signed rather than encrypted, in a handshake: see handshake.py.
 NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss, KeepersReplaced)
@@ -77,12 +79,24 @@ class LinkContext:
     watch: Callable[["SocketLink"], None] = lambda _: None  # see detours.py
     keepers: KeeperAddresses | None = None
     on_replacement: Callable[[], None] = lambda: None
+    gathering: dict["SocketLink", None] = field(default_factory=dict)  # in order
     rate_caps: RateCaps = field(init=False)
     striping: StripingContext = field(init=False)
 
     def __post_init__(self) -> None:
         self.rate_caps = RateCaps(self.loop)
         self.striping = StripingContext(self.loop, self.cards, self.rate_caps)
+
+    def gather(self, link: "SocketLink") -> None:
+        """Has the link write once the messages that have already arrived are handled."""
+        if not self.gathering:
+            self.loop.soon(self.write_gathered)
+        self.gathering[link] = None
+
+    def write_gathered(self) -> None:
+        links, self.gathering = self.gathering, {}
+        for link in links:
+            link.flush()
 
     def takes(self, link: "SocketLink", message: Message, is_first: bool) -> bool:
         """Deals with a message that is about the link itself. False if it is for the link's receiver."""
@@ -213,8 +227,14 @@ class SocketLink:
                 self._watch_rate()
             if not self.proved:
                 self._needs_secrecy |= not isinstance(message, NEED_NO_SECRECY)
-            elif not self._awaits_room:
-                self._write()
+            elif isinstance(message, Slice) and self._outbox.nbytes < GATHERED_BYTES:
+                self._network.gather(self)
+            else:
+                self.flush()
+
+    def flush(self) -> None:
+        if self._outbox.nbytes and not self._awaits_room:
+            self._write()
 
     def copy_payloads(self) -> None:
         assert not self._wants_threads

@@ -7,7 +7,6 @@ import os
 import signal
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -119,9 +118,7 @@ class Loop:
         return crew
 
     def _collect(self, crew: Crew) -> None:
-        ended = deque(crew.collect())
-        while ended:  # each result's memory is let go before the next is handled
-            self._call(partial(*ended.popleft()))
+        self._call_all([partial(done, result) for done, result in reversed(crew.collect())])
 
     def _call(self, action: Action) -> None:
         # uvloop finishes its turn before it stops, and nothing may act on a state that is half changed.

@@ -15,7 +15,7 @@
 #include "_task.h"
 #include "_xxh3.h"
 
-enum { PART_BYTES = 256 << 10, LOOK_UP_MS = 500 };
+enum { PART_BYTES = 256 << 10, LOOK_UP_MS = 500, PARTING_MS = 100 };
 
 /* The tasks. */
 
@@ -204,13 +204,16 @@ static void let_go(Task *task) {
     Py_DECREF(capsule);
 }
 
-/* A task that is still running keeps its buffers for good. */
+/* It waits a moment for the tasks that are running. One that goes on keeps its buffers for good. */
 static void dismiss(PyObject *capsule) {
     Crew *crew = PyCapsule_GetPointer(capsule, CREW_NAME);
     pthread_mutex_lock(&crew->lock);
-    Queue left[] = {crew->waiting, crew->finished};
-    crew->is_dismissed = 1;
+    crew->is_dismissed = 1, crew->threads++;
     pthread_cond_broadcast(&crew->changed);
+    for (int waited_ms = 0; crew->threads > 1 && waited_ms < PARTING_MS; waited_ms++)
+        pthread_mutex_unlock(&crew->lock), usleep(1000), pthread_mutex_lock(&crew->lock);
+    Queue left[] = {crew->waiting, crew->finished};
+    crew->threads--;
     unlock_and_leave(crew);
     for (int n = 0; n < 2; n++)
         for (Task *task; (task = pop(left + n));) let_go(task);

@@ -5,6 +5,7 @@ only the sums and the spread (attempt.py), and when a member is suspected only i
 to the members that stand in for it.
 """
 
+from bisect import bisect_left
 from dataclasses import dataclass, field
 
 from headrace.core.columns import checksum
@@ -72,7 +73,7 @@ class _Own:
     slots: list[Buffer]
     samples: int
     written: Stretches
-    unstarted: list[tuple[int, int]]  # the bounds of slices under the present routes, in the order of sending
+    unstarted: list[tuple[int, int]]  # the bounds of slices under the present routes, rising
     slices: dict[tuple[int, int], HeldSlice | None] = field(default_factory=dict)  # None while being summed
     sent: dict[tuple[int, int, int], Send] = field(default_factory=dict)  # by bounds and owner
 
@@ -87,7 +88,8 @@ class AllReduce:
         self._routes: Routes | None = None
         self._group = -1
         self._patience_s = 0.1
-        self._owners: dict[tuple[int, int], int] = {}  # in this row, by bounds, in the order of sending
+        self._owners: dict[tuple[int, int], int] = {}  # in this row, by bounds, rising
+        self._turns: dict[tuple[int, int], tuple[int, int]] = {}  # the order of sending
         self._own: dict[int, _Own] = {}
         self._inputs: dict[int, Inputs] = {}  # by base version
         self._attempts: dict[int, Attempt] = {}
@@ -104,7 +106,8 @@ class AllReduce:
             case Summed(job, buffer, check):
                 self._on_summed(job, buffer, check, now, effects)
             case Stream(partial, slots, samples, written):
-                own = self._own.setdefault(partial, _Own(slots, samples, written, list(self._owners)))
+                if (own := self._own.get(partial)) is None:
+                    own = self._own[partial] = _Own(slots, samples, written, list(self._owners))
                 own.written = written
                 self._scatter(partial, own, effects)
             case Assigned():
@@ -183,8 +186,10 @@ class AllReduce:
         if routes and self._me in (row := routes.present[group]):
             # Members start at different slices, so that they do not all send to one owner at a time.
             first, width = row.index(self._me) + 1, len(row)
-            pieces = sorted(range(routes.slices), key=lambda piece: (piece // width, (piece - first) % width))
-            self._owners = {routes.bounds(piece): routes.owner(group, piece) for piece in pieces}
+            self._owners = {
+                routes.bounds(piece): routes.owner(group, piece) for piece in range(routes.slices)
+            }
+            self._turns = {bounds: (n // width, (n - first) % width) for n, bounds in enumerate(self._owners)}
         for partial, own in self._own.items():
             own.unstarted = list(self._owners)
             self._scatter(partial, own, effects)
@@ -234,11 +239,15 @@ class AllReduce:
     # This node's own slices.
 
     def _scatter(self, partial: int, own: _Own, effects: Effects) -> None:
-        unstarted, own.unstarted = own.unstarted, []
-        for lo, hi in unstarted:
-            if not own.written.covers(lo, hi):
-                own.unstarted.append((lo, hi))
-            elif len(own.slots) == 1 and self._owners[lo, hi] == self._me:  # it needs no sum and no checksum
+        ready: list[tuple[int, int]] = []
+        for start, stop in own.written:  # a few runs, where a large model has thousands of slices
+            first = last = bisect_left(own.unstarted, (start, start))
+            while last < len(own.unstarted) and own.unstarted[last][1] <= stop:
+                last += 1
+            ready += own.unstarted[first:last]
+            del own.unstarted[first:last]
+        for lo, hi in sorted(ready, key=self._turns.__getitem__):
+            if len(own.slots) == 1 and self._owners[lo, hi] == self._me:  # it needs no sum and no checksum
                 header = Slice(0, PARTIAL, self.base, 0, partial, lo, hi, own.samples)
                 self._take_input(HeldSlice(header, own.slots[0][lo:hi]), effects)
             elif (lo, hi) not in own.slices:
