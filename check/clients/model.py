@@ -42,7 +42,7 @@ class Model(torch.nn.Module):
 
     def forward(self, column: int, seconds: float, midway: Callable[[], None] = lambda: None) -> torch.Tensor:
         """The backward pass takes `seconds`, layer by layer, and calls `midway` between two layers."""
-        total: Any = (self.dense * torch.randn(64)).sum()
+        total: Any = (self.dense.nan_to_num(0, 0, 0) * torch.randn(64)).sum()
         for layer, weights in enumerate(self.layers):
             total.register_hook(lambda _: time.sleep(seconds / LAYERS))
             if layer == 1:
@@ -58,6 +58,13 @@ class Model(torch.nn.Module):
         if by_progress:  # it moves the layers' rate too, so only by less than the judge's tolerance
             return optimizer, headrace.ProgressLR(optimizer, lambda done: 1 - done / 200, steps=2000)
         return optimizer, LambdaLR(optimizer, [lambda _: 1.0, lambda n: 1 / (1 + n / 100)])
+
+
+def overflow_if_huge(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    """A step hook. It goes by the update alone, so every replica overflows at the same version."""
+    (dense,) = optimizer.param_groups[1]["params"]
+    if optimizer.state[dense]["exp_avg"][0] > HUGE:
+        dense.data[0] = torch.inf
 
 
 def own(tensor: Any) -> Any:
