@@ -89,6 +89,8 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "pad_kb": r.choice([0, 0, 16, 64]) * (not calm),
         "interrupts": not calm and r.random() < 0.3,
     }
+    if seed % 20 == 4:  # a model of 9 MB, whose slices are lent, and moved and summed on threads
+        mix["rows"] = 24
     mix |= _ways_in(seed, mix) | changes
     mix.setdefault("step_s", 1.0 if mix["light"] else r.choice([0.04, 0.1]))
     if mix["calm"] and mix["light"]:  # about a fifth of what the trainers could take
