@@ -10,6 +10,7 @@ from headrace.core.host import Memory
 from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
+from headrace.core.stored.forgetting import ForgottenSteps
 
 BLOCK_OVERHEAD_BYTES = (
     1024  # so that tiny blocks are bounded too. core/settings/memory_budget.py has the rest.
@@ -35,6 +36,7 @@ class StoredBlock:
     era: int = 0  # in which its `seen` samples were used or held out
     chance: float = 1.0  # that each of its samples had of getting here
     weight: float = 1.0  # in the drop policy
+    put_weight: int = 1  # the factor of that which the simulation gave its samples
     thinnings: int = 0  # how many the buffer had had when it came
     is_sifted: bool = False  # it stands for a backlog that was thinned, so only lack of memory thins it again
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
@@ -45,6 +47,9 @@ class StoredBlock:
     load: float = 0.0
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
+
+    def is_in(self, steps: ForgottenSteps) -> bool:
+        return steps.has(self.span.put, self.columns.schema)
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""
