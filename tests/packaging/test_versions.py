@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "d5d25f17b2d0519f",
+    9: "69709995bd0ee8fd",
 }
 
 RECORDS = {
@@ -37,7 +37,7 @@ RECORDS = {
     5: "7d9ae254c93b0a69",
     6: "9d1e23397c767302",
     7: "e9b6f03eba5084cc",
-    8: "9dc35e1b9d257f72",
+    8: "c572d9051336afa6",
 }
 
 
