@@ -12,6 +12,7 @@
 | Who sorts | The feeder, and only a box that some kept sample needs | The rank has 500 ms. |
 | How | Counting, in slabs, with one plain sort of key and row together in each | One `argsort` of a box is a call of seconds, in which the feeder is taken for lost. |
 | What is sorted | An index, of 4 bytes a particle | Sorted copies would read faster, but double the memory, also where 1 tile in 32 is kept. |
+| Where the index lies | In the ring, in room that the rank leaves. Keys are worked out twice, and not stored. | The feeder's heap, as at first, was outside the node's memory setting. To charge it there, a sort would have to wait or be refused. |
 | A cell outside the box | The feeder drops the put, and names the cell | The rank could refuse at once, but only by reading every cell within its deadline. |
 | A window's targets | One ragged field, and `@counts` | A field for each of up to 256 targets |
 
@@ -27,6 +28,7 @@
 | In no order, 16³ in 8 boxes | 7.9 | 7.2 to 7.4 | 7.7 to 8.7 | **4.3 to 5.9** |
 | In no order, a whole field in 8 boxes | 3.2 to 13.0 | 7.9 to 15.7 | 7.2 to 12.4 | **7.8 to 10.7** |
 
+With the index in the ring, on a machine that was busier again, the five cases gave 9.4 to 13.9, 4.7 to 6.4, 6.5 to 7.9, 4.8 to 8.5 and 5.1 to 15.9.
 Only the first change is beyond the noise. The first form gathered a block, found it over 1 MB since tiles differ, and gathered it again.
 
 **What stands in the way** is the memory's latency. To fetch one row of one field from a random place took 22 to 38 ns by `take`, and 27 to 39 by the native gather, which prefetches. That was my wrong guess: it gained nothing, and is not used.
@@ -34,5 +36,5 @@ So three fields in no order cost about 95 ns a particle before any sorting. Huge
 
 ## What is left
 
-- The sort's index, and as much again while it runs, is not charged to `simulation.memory_mb`. Borrowed particles are, but only once a lender has answered, since nobody knows their number before.
+- Borrowed particles are charged to `simulation.memory_mb`, but only once a lender has answered, since nobody knows their number before.
 - With a `domain`, an heir that meets a freed box cannot tell its cells' bytes from its particles', so the bytes that it reports as offered are too few. The counts of samples are right.

@@ -31,20 +31,28 @@ A stager already thinned by priority over weight, for the weights in the setting
 | `tests/puts/test_weights.py` | Heavy samples kept | Sum of 1 / `chance`, over what was offered |
 |---|---|---|
 | 1,600 steps of 100 tiles at a keep rate of 1/32, in pairs, with the feeder replaced once | All 3,200, with their targets | Within 2%; each row of tiles within 12% |
-| A stager thins, or sifts, 5,000 blocks to an eighth | All 100 | Within 15% |
+| A stager thins, or sifts, 5,000 blocks to an eighth | All 100 | Within 15%; exact if it sifts |
 
 On real processes, `python -m check --seed 10 --seconds 50 --mix '{"ghosts":true,"c_ranks":[1,2]}'` is a twenty-fold overload in which half of one kind's tiles weigh 2, and ranks ask `wants` about another. In one run, the two were used at 0.98 and 0.995 of their due, and the sum of 1 / `chance` was 1.005.
 
-In one real run, two ranks put 1,000 steps of 100 paired tiles across a `domain`, with particles, at about 20 times what training took. Two tiles of each step weighed 64.
+In three real runs, one for each form of the code, two ranks put 1,000 steps of 100 paired tiles across a `domain`, with particles, at about 20 times what training took. Two tiles of each step weighed 64.
 
 | Steps | 0 to 199 | To 399 | To 599 | To 799 | To 999 |
 |---|---|---|---|---|---|
-| Heavy tiles used, of 400 | **113** | **131** | **50** | 302 | 398, which is all that had a target |
-| Sum of 1 / `chance`, of 20,000 | 19,274 | 19,333 | 21,584 | 15,587 | 19,707 |
+| Heavy tiles used, of 400: as first built | **113** | **131** | **50** | 302 | 398, all that had a target |
+| With draws by weight while the backlog grows | 271 | 400 | 400 | 387 | 398 |
+| And with each weight sifted apart | 293 | 400 | 400 | 386 | 398 |
+| Sum of 1 / `chance`, of 20,000: as first built | 19,274 | 19,333 | 21,584 | **15,587** | 19,707 |
+| With draws by weight | **28,165** | 19,240 | 19,237 | 20,084 | 20,204 |
+| And with each weight sifted apart | 19,568 | 19,239 | 22,052 | 19,731 | 19,751 |
+
+**My wrong guess** was that the stagers' rule for the settings' weights would do. For its first 30 s a load is not yet an overload, and that rule only lets a favoured block join the backlog later. Heavy blocks so piled up among the newer ones, and were thinned with them.
+Each weight now gets draws in proportion to its weight times what has *come* of it. To go by what still waits would fade with use, and by my reckoning leave a fifth undrawn.
+And one threshold for all weights left a fraction of a light survivor, which stood for 5,000. Each weight now leaves a whole number, so the sum over a stretch is exact again.
 
 ## What is left
 
-- The first 600 steps above are the 30 s for which a load is not yet an overload. Heavy blocks join the backlog later than others, but are not drawn first, and the backlog is then sifted to 1 in 5,000, which a weight of 64 cannot outlast. Training could have taken all of them (N200).
-- A rank that is short of time or room draws among its puts without looking at weights. `chance` stays true, but a burst can then be lost. So can one that is dropped as `too_old` or `lagged`.
+- Heavy samples are still lost in the first 200 steps above. I take those for the ones put before the trainer was up, which no draw favours, but did not trace them (N200).
+- A rank that is short of time or room draws among its puts without looking at weights. `chance` stays true, but a burst can then be lost (N201). So can one that is dropped as `too_old` or `lagged`.
 - The feeder learns a put's classes only if it is copied. Where few puts are, as with one sample a put, the demand that it reports counts the others at a weight of 1.
 - With a `domain`, a tile has the weight that its owner gave. Ranks that disagree get a true `chance`, but not the larger weight.

@@ -108,7 +108,7 @@ def particle_rate(
         cell = (put["origin"] + random.random((rows, 3)) ** 2 * put["u"].shape).astype("i4")
         cell = cell[np.argsort(cell // 8 @ (256, 16, 1))] if is_sorted else cell
         e = {"cell": cell, "v": cell * 0.5, "w": np.ones(rows, "f4")}
-        node.rank(number, 41 * rows + put["u"].nbytes, lambda: 0.0, declared).put(0, KIND, put | {"e": e})
+        node.rank(number, 45 * rows + put["u"].nbytes, lambda: 0.0, declared).put(0, KIND, put | {"e": e})
     sent, spent_s, began = 0, 0.0, time.thread_time()
     work()
     for outgoing in node.blocks():

@@ -85,4 +85,22 @@ def test_a_stager_thins_the_heavy_last(how):
         buffer.work()
     left = buffer.draw_fresh(5000, buffer.schemas)
     assert len(left) < 800 and [draw.chance for draw in left if draw.block.put_weight == 64] == [1] * 100
-    assert sum(1 / draw.chance for draw in left) == pytest.approx(5000, rel=0.15)
+    assert sum(1 / draw.chance for draw in left) == pytest.approx(
+        5000, rel=0.15 if how == "thin_to" else 1e-6
+    )
+
+
+@pytest.mark.parametrize(("weight", "due"), [(64, 1), (4, 4 * 80 / (1960 + 4 * 40))])
+def test_while_a_backlog_grows_each_weight_is_drawn_as_a_keep_rate_would_leave_it(weight, due):
+    """2,000 samples come in a second, 40 of them heavy, and training takes 80."""
+    buffer, drawn = UnseenBuffer(Config(), Random(1), lambda *_: None), Counter()
+    schema = encode_schema([("x", np.dtype("u1"), (1,), False)])
+    for step in range(600):
+        now, put = step / 20, PutId(0, 1, step, KIND, 100)
+        buffer.queue.postpone(now, 2.0)
+        for lo, hi, its_weight in (0, 2, weight), (2, 100, 1):
+            columns = Columns(schema, hi - lo, np.zeros(hi - lo, np.uint8))
+            buffer.add(Span(put, lo, hi), columns, 1, now, put_weight=its_weight)
+        for draw in buffer.draw_fresh(16, buffer.schemas) if step % 4 == 3 else ():
+            drawn[draw.block.put_weight] += (draw.hi - draw.lo) * (40 <= draw.span.put.step < 560)
+    assert drawn[weight] / (2 * 520) == pytest.approx(due, rel=0.01 if due == 1 else 0.2)

@@ -10,6 +10,7 @@ typedef enum { MESH, PARTICLES, ONCE } Role;
 typedef struct {
     headrace_field given;
     Role role;
+    int64_t index_bytes; /* after a species' cells: room for the feeder to sort them */
     int64_t strides[HEADRACE_MAX_AXES];
     int64_t item_bytes, row_bytes; /* one element, and one index of the first axis */
     int64_t samples, bytes;        /* if the array is not cut; a ragged one's bytes include its lengths */

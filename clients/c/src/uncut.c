@@ -80,7 +80,7 @@ static headrace_status check_shared(Fields *fields, const headrace_declaration *
 }
 
 headrace_status hr_check_particles(Fields *fields, const headrace_declaration *declared) {
-    const Field *first = fields->list + fields->count;
+    Field *first = fields->list + fields->count;
     for (const char *name = declared->particles; name; name = next_name(name)) {
         const Field *cells = find(first, fields->particle_count, name);
         if (!cells || cells->given.ndim != 2 || cells->given.shape[1] != declared->mesh_axes ||
@@ -89,7 +89,7 @@ headrace_status hr_check_particles(Fields *fields, const headrace_declaration *d
                            "Put `%.*s` with %ld integers for each particle: its cell along each axis of the tile.",
                            length_of(name), name, declared->mesh_axes);
     }
-    for (const Field *field = first; field < fields->scalars; field++) {
+    for (Field *field = first; field < fields->scalars; field++) {
         const headrace_field *given = &field->given;
         const Field *cells = find(first, fields->particle_count, species_of(given->name, declared->particles));
         if (!given->ndim || given->offsets || given->shape[0] != cells->given.shape[0] || given->shape[0] > MAX_COUNT)
@@ -99,6 +99,7 @@ headrace_status hr_check_particles(Fields *fields, const headrace_declaration *d
         if (!field->row_bytes)
             return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` some bytes for each particle.", given->name);
         fields->particle_bytes += field->bytes;
+        if (field == cells) field->index_bytes = given->shape[0] * (int64_t)sizeof(uint32_t);
     }
     for (int axis = 0; axis < declared->mesh_axes && fields->particle_bytes; axis++)
         if (fields->list->given.shape[axis] <= 2 * declared->ghosts[axis])

@@ -253,10 +253,14 @@ static int64_t head_bytes(const Fields *fields, const headrace_declaration *decl
     return round_up(bytes, ALIGNMENT);
 }
 
+static int64_t room_of(const Field *field) {
+    return round_up(field->bytes, ALIGNMENT) + round_up(field->index_bytes, ALIGNMENT);
+}
+
 int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared) {
     int64_t bytes = head_bytes(fields, declared);
     for (const Field *field = fields->list; field < fields->scalars; field++)
-        bytes += round_up(field->bytes, ALIGNMENT);
+        bytes += room_of(field);
     return bytes;
 }
 
@@ -289,7 +293,7 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
             entry->cut_reason = CUT_DEADLINE;
             return (double)(copier.to - chunk - values_at) / (double)(bytes - values_at);
         }
-        at += round_up(field->bytes, ALIGNMENT);
+        at += room_of(field);
     }
     Copier once = {.to = (char *)head, .stop_at = INFINITY};
     for (const Field *field = fields->scalars; field < fields->scalars + fields->scalar_count; field++) {

@@ -12,13 +12,14 @@ from itertools import accumulate, islice, pairwise
 import numpy as np
 
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
+from headrace.core.extents import aligned
 from headrace.core.native.tiles import TileAxis, TileReader
 from headrace.core.samples import Permutation
 from headrace.feeder.matching import NO_ROW, Population
 from headrace.feeder.particles import SpeciesBins
 from headrace.feeder.slabs import Reach, cut_out, interleave
 from headrace.feeder.weights import WeightedOrder
-from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
+from headrace.ring.declaration import MAX_NUMBER, PARTICLE_INDEX, Cut, Recipe
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
 LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it
@@ -74,18 +75,22 @@ class Arrays:
 
 
 def _read_species(recipe: Recipe, box: Arrays, words: Iterator[int], data: Bytes) -> list[SpeciesBins]:
-    cut, rows, species = recipe.cut, {}, []
+    cut, rows, orders, species = recipe.cut, {}, {}, []
     for field in recipe.particles:
         count, at, *strides = islice(words, 3 + len(field.shape))
         if min(count, at, *strides) < 0 or count * field.item_bytes > len(data) - at:
             raise ValueError("its particles leave their chunk")
         rows[field.name] = np.ndarray((count, *field.shape), field.dtype, data, at, strides)
+        if field.name in cut.particles:
+            orders[field.name] = np.frombuffer(
+                data, PARTICLE_INDEX, count, count and at + aligned(count * field.item_bytes)
+            )
     inner = [size - 2 * ghosts for size, ghosts in zip(box.sizes, cut.ghosts, strict=True)]
     for number, name in enumerate(cut.particles):
         fields = [as_raw(rows[field.name]) for field in recipe.fields_of(number)]
         if any(len(field) != len(rows[name]) for field in fields):
             raise ValueError("a species' fields differ in length")
-        species.append(SpeciesBins(cut, name, rows[name], fields, box.origin, inner))
+        species.append(SpeciesBins(cut, name, rows[name], fields, orders[name], box.origin, inner))
     return species
 
 

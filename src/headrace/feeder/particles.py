@@ -3,6 +3,9 @@
 Along each axis the tiles' edges divide the box into *bins*. A tile is one bin along each axis, or two where
 the last tile was moved back over its neighbour. The sort counts, so it can go a slab at a time: these are
 generators, as those in slabs.py are. journal/particles-in-tiles.md has the measurements.
+
+The sort's index lies in the ring, in room that the rank left for it, so it is within the node's memory. Runs
+that share the ring each sort for themselves, and write the same numbers there.
 """
 
 import math
@@ -47,10 +50,12 @@ class SpeciesBins:
         name: str,
         cells: Array,
         fields: list[Array],
+        order: Array,
         origin: Sequence[int],
         sizes: Sequence[int],
     ) -> None:
-        """`name` is that of `cells`. The box's `sizes` leave its ghosts out."""
+        """`name` is that of `cells`, and `order` is room for the index. `sizes` leave ghosts out."""
+        self._order = order
         self._cut, self._name, self.fields = cut, name, fields
         self._cells = cells[:, ::-1] if cut.cells_reversed else cells
         self._origin, self._sizes = origin, sizes
@@ -82,7 +87,9 @@ class SpeciesBins:
         lengths = (self._starts[bins + 1] - starts) * is_in
         rows, at = np.empty(lengths.sum(), self._order.dtype), 0
         for part in _runs(starts.ravel(), lengths.ravel(), ROWS_A_TURN):
-            rows[at : at + len(part)] = self._order[part]
+            rows[at : at + len(part)] = self._order[part].clip(
+                0, len(self._order) - 1
+            )  # the rank could write there
             if (at := at + len(part)) < len(rows):
                 yield
         return lengths.sum(1), rows
@@ -95,39 +102,46 @@ class SpeciesBins:
             self._edges.append(np.unique(edges.clip(0, size)))
         bins = math.prod(len(edges) - 1 for edges in self._edges)
         # What each cell along an axis adds to a particle's bin.
-        by_cell, apart = [], bins
+        by_cell, apart, wide = [], bins, np.int32 if bins << ROW_BITS <= 1 << 31 else np.int64
         for edges in self._edges:
             apart //= len(edges) - 1
-            by_cell.append(np.repeat(np.arange(len(edges) - 1) * apart, np.diff(edges)))
-        keys, counts = np.empty(count, np.min_scalar_type(bins)), np.zeros(bins + 1, np.int64)
+            by_cell.append(np.repeat(np.arange(len(edges) - 1, dtype=wide) * apart, np.diff(edges)))
+        counts = np.zeros(bins + 1, np.int64)
         for at in range(0, count, ROWS_AT_ONCE):
-            cells = self._cells[at : at + ROWS_AT_ONCE]
-            key = np.zeros(len(cells), np.int64)
-            for axis, table in enumerate(by_cell):
-                within = cells[:, axis].astype(np.int64) - self._origin[axis]
-                if (unsigned := within.view(np.uint64)).max() >= len(table):
-                    self._stray = self._describe(at + int(np.argmax(unsigned >= len(table))))
-                    return
-                key += table.take(within)
-            keys[at : at + ROWS_AT_ONCE] = key
+            if (key := self._keys(at, by_cell)) is None:
+                return
             np.add.at(counts[1:], key, 1)
             if at and not at % ROWS_A_TURN:
                 yield
         self._starts = counts.cumsum()
-        self._order, ends = np.empty(count, np.min_scalar_type(count)), self._starts[:-1].copy()
-        wide = np.int32 if bins << ROW_BITS <= 1 << 31 else np.int64
+        ends = self._starts[:-1].copy()
         all_places: Indices = np.arange(min(count, ROWS_AT_ONCE), dtype=wide)
         for at in range(0, count, ROWS_AT_ONCE):
-            key = keys[at : at + ROWS_AT_ONCE].astype(wide)
+            if (key := self._keys(at, by_cell)) is None:
+                return
             places = all_places[: len(key)]
             both = np.sort(key << ROW_BITS | places)  # far quicker than a stable argsort
             key = both >> ROW_BITS
             firsts = np.append(0, 1 + np.flatnonzero(key[1:] != key[:-1]))
             present, lengths = key[firsts], np.diff(firsts, append=len(key))
-            self._order[places + np.repeat(ends[present] - firsts, lengths)] = (both & ROWS_AT_ONCE - 1) + at
+            self._order.put(
+                places + np.repeat(ends[present] - firsts, lengths), (both & ROWS_AT_ONCE - 1) + at, "clip"
+            )
             ends[present] += lengths
             if at and not at % ROWS_A_TURN:
                 yield
+
+    def _keys(self, at: int, by_cell: list[Array]) -> Array | None:
+        """The bins of the particles from that row on. None if one is a stray."""
+        cells = self._cells[at : at + ROWS_AT_ONCE]
+        key = np.zeros(len(cells), by_cell[0].dtype)
+        for axis, table in enumerate(by_cell):
+            within = np.subtract(cells[:, axis], self._origin[axis], dtype=np.int64, casting="unsafe")
+            if (unsigned := within.view(np.uint64)).max() >= len(table):
+                self._stray = self._describe(at + int(np.argmax(unsigned >= len(table))))
+                return None
+            key += table.take(within, mode="wrap")
+        return key
 
     def _describe(self, row: int) -> str:
         order = -1 if self._cut.cells_reversed else 1

@@ -18,7 +18,7 @@ from headrace.core.extents import aligned
 from headrace.core.samples import MAX_COUNT
 from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
 from headrace.ring.anchors import owned
-from headrace.ring.declaration import MAX_SHARED_BYTES, Cut, checked_origin, checked_part
+from headrace.ring.declaration import MAX_SHARED_BYTES, PARTICLE_INDEX, Cut, checked_origin, checked_part
 
 TOO_MUCH_SHARED = f"Keep the `shared` arrays within {MAX_SHARED_BYTES} bytes: each sample gets a copy."
 _Listed = tuple[str, np.dtype[Any], tuple[int, ...] | None]  # a field, as its schema has it
@@ -79,6 +79,8 @@ class Whole:
             if array.nbytes:
                 self._sources.append((self.room_bytes, as_raw(array).transpose(slowest_first)))
             self.room_bytes += aligned(array.nbytes)
+            if name in cut.particles:
+                self.room_bytes += aligned(PARTICLE_INDEX.itemsize * len(array))
 
     def weigh(self, classes: Bytes) -> None:
         """Once its samples are counted. Their classes end its chunk."""

@@ -43,6 +43,7 @@ TARGET = "target/"
 BY_ROW = "@row"  # as `match`: the user's word that a row is the same particle in every step
 MATCHED = "@matched"  # the field that says which particles were found again by their ids
 COUNTS = "/@counts"  # after a species, in a window: how many of its particles each target has
+PARTICLE_INDEX = np.dtype("<u4")  # a rank leaves room for one after its cells, for the feeder to sort them
 
 _Each = TypeVar("_Each")
 

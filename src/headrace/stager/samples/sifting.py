@@ -15,12 +15,15 @@ from math import log2
 from random import Random
 
 import numpy as np
+from numpy.typing import NDArray
 
 from headrace.core.samples import PutId
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.sampling import Sieve, threshold_for
 
 SPREAD_BLOCKS = 4  # of a step. A stager that has so many takes it that the others have about as many.
+
+Numbers = NDArray[np.float64]
 
 
 class BacklogSieves:
@@ -51,11 +54,34 @@ class BacklogSieves:
             chances = np.array([self._chance(block) / block.put_weight for block in own])
             left_by_all = 1 << int(log2(max(1.0, stagers * share * samples.sum())))
             left_chance = threshold_for(left_by_all / stagers, samples, chances)
+            if len(weights := sorted({block.put_weight for block in own})) > 1:
+                yield from self._by_weight(own, weights, samples, chances, left_chance)
+                continue
             draw = Random(f"{self._seed} {self._sievings} {number}").random()
             sieve = Sieve(1.0, self._random, (draw + place / stagers) % 1 if stagers > 1 else None)
             for block, chance in zip(own, chances.tolist(), strict=True):
                 sieve.share = min(1.0, left_chance / chance)
                 yield block, sieve
+
+    def _by_weight(
+        self,
+        blocks: list[StoredBlock],
+        weights: list[int],
+        samples: Numbers,
+        bounds: Numbers,
+        threshold: float,
+    ) -> Iterator[tuple[StoredBlock, Sieve]]:
+        """A whole number of each weight, or the few light survivors would stand for too many or too few."""
+        for weight in weights:
+            its = [at for at, block in enumerate(blocks) if block.put_weight == weight]
+            left = max(1, round((samples[its] * np.minimum(1, threshold / bounds[its])).sum()))
+            own_threshold, sieve = (
+                threshold_for(left, samples[its], bounds[its]),
+                Sieve(1.0, self._random, None),
+            )
+            for at in its:
+                sieve.share = min(1.0, own_threshold / float(bounds[at]))
+                yield blocks[at], sieve
 
     def _stretches(self, blocks: list[StoredBlock], most: float) -> dict[int, list[StoredBlock]]:
         """By step, or by several if they are too many. Ranks may have begun at different steps."""

@@ -118,6 +118,7 @@ class UnseenBuffer:
             self.fatal_puts.note_earlier_deaths(block)
         self.schemas[put.kind] = columns.schema
         self._sieves.note_arrival(put)
+        self.queue.note_arrival(block)
         self._shares.note_arrival(put, len(span))
         self._room.note_arrival(block)
         self._weights.note_held(born, len(span), chance, weight)

@@ -5,10 +5,14 @@ To draw from all at once would leave every block half used, and half of the buff
 That is fair only if each block that is opened is used up. While a backlog grows, a block is closed as it
 joins that: a short one has then been used whole, and a long one in small part. So if the newer blocks are of
 unlike lengths, or weights in the drop policy, samples are meanwhile drawn from them all.
+
+Rare samples that the simulation gave a weight must not wait for the load to be called an overload: by then
+they would have piled up, and be thinned. So each weight meanwhile gets the part of the draws that a keep rate
+would have left it.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from itertools import accumulate, islice
 from math import inf
@@ -41,6 +45,9 @@ class UnseenQueue:
         self._newer: list[StoredBlock] = []
         self._ends: list[int] = []
         self._survey_at = -inf
+        self._arrivals: deque[tuple[float, int, int]] = (
+            deque()
+        )  # of the newer blocks: birth, put's weight, samples
 
     def __iter__(self) -> Iterator[StoredBlock]:
         return iter(self._blocks)
@@ -56,6 +63,10 @@ class UnseenQueue:
         else:
             self._order.add(block, block.span.put, self._waits_from(block))
 
+    def note_arrival(self, block: StoredBlock) -> None:
+        if self._backlog_after_s and (self._arrivals or block.put_weight > 1):
+            self._arrivals.append((block.born, block.put_weight, len(block.span)))
+
     def remove(self, block: StoredBlock) -> None:
         del self._blocks[block]
         self._shapes.forget(block)
@@ -70,6 +81,7 @@ class UnseenQueue:
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
         self._backlog_after_s, self._newer = 0.0, []
+        self._arrivals.clear()
         self._order.set_overdue(born_before, last=False)
         for block in self._open:
             if block.born < born_before:
@@ -79,6 +91,8 @@ class UnseenQueue:
         """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
         self._backlog_after_s = after_s
         self._order.set_overdue(now - after_s, last=True)
+        while self._arrivals and self._order.is_overdue(self._arrivals[0][0]):
+            self._arrivals.popleft()
         if now >= self._survey_at:
             self._survey(now)
         if self._order.has_only_postponed and all(map(self.is_overdue, self._open)):
@@ -93,7 +107,9 @@ class UnseenQueue:
     def _survey(self, now: float) -> None:
         blocks = [*self._order.recent, *(block for block in self._open if not self.is_overdue(block))]
         lengths, self._newer = [len(block.span) for block in blocks], []
-        if blocks and (max(lengths) > UNLIKE * min(lengths) or len({each.weight for each in blocks}) > 1):
+        if blocks and (
+            max(lengths) > UNLIKE * min(lengths) or len({(b.weight, b.put_weight) for b in blocks}) > 1
+        ):
             self._random.shuffle(blocks)
             self._newer = sorted(blocks, key=lambda block: (block.span.put.kind, block.span.put.rank))
             self._ends = list(accumulate(self._lengths(self._newer)))
@@ -103,14 +119,30 @@ class UnseenQueue:
         """Their unseen samples. What the policy favours is newer for longer, and must not fade with use."""
         come, waiting = defaultdict[float, float](float), defaultdict[float, float](float)
         for block in blocks:
-            come[block.weight] += block.waiting / (1 - self._shares.taken(block.span.put))
-            waiting[block.weight] += block.waiting
+            come[_policy_weight(block)] += block.waiting / (1 - self._shares.taken(block.span.put))
+            waiting[_policy_weight(block)] += block.waiting
         least = min(come[weight] / waiting[weight] for weight in come)
         scales = {weight: come[weight] / waiting[weight] / least for weight in come}
-        return [rounded(self._random, block.waiting * scales[block.weight]) for block in blocks]
+        favours = self._favours(blocks)
+        return [
+            rounded(self._random, b.waiting * scales[_policy_weight(b)] * favours[b.put_weight])
+            for b in blocks
+        ]
+
+    def _favours(self, blocks: list[StoredBlock]) -> dict[int, float]:
+        """For each weight of the simulation's: by how much its waiting samples are likelier to be drawn."""
+        come, waiting = Counter[int](), Counter[int]()
+        for _, weight, samples in self._arrivals:
+            come[weight] += samples
+        for block in blocks:
+            waiting[block.put_weight] += block.waiting
+        favours = {weight: weight * max(1, come[weight] / samples) for weight, samples in waiting.items()}
+        least = min(favours.values())
+        return {weight: favour / least for weight, favour in favours.items()}
 
     def forget_survey(self) -> None:
         self._newer = []
+        self._arrivals.clear()
 
     def is_overdue(self, block: StoredBlock) -> bool:
         return self._order.is_overdue(self._waits_from(block))
@@ -191,4 +223,8 @@ class UnseenQueue:
 
         What a trainer has died with never joins it.
         """
-        return inf if block.deaths else block.born + (block.weight - 1) * self._backlog_after_s
+        return inf if block.deaths else block.born + (_policy_weight(block) - 1) * self._backlog_after_s
+
+
+def _policy_weight(block: StoredBlock) -> float:
+    return block.weight / block.put_weight
