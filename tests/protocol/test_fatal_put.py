@@ -43,7 +43,8 @@ def dropped_for_deaths(run: Run) -> Counter:
 
 @pytest.mark.parametrize("homes", [(0,), (0, 0, 0), (0, 1, 2)])
 def test_it_is_dropped_whole_after_a_few_deaths_and_no_other_sample_is(homes):
-    with story(homes=homes, **SLOW) as run, poisoned(run) as (put, deaths):
+    room = {"unseen_mb": 1.0}  # for the steps that come during a lone trainer's five deaths and rests
+    with story(homes=homes, staging=room, **SLOW) as run, poisoned(run) as (put, deaths):
         run.wait(20)
         assert 5 <= len(deaths) <= 5 * len(homes)
         assert dropped_for_deaths(run) == {put.step: 96}

@@ -19,7 +19,7 @@ def flap(run: Run, stager: str, times: int = 10) -> None:
 @pytest.mark.parametrize("roles", [("stager", "trainer"), ("trainer",)])
 @pytest.mark.parametrize("homes", [(0, 1, 2), (2,)])
 def test_its_word_that_its_trainers_are_blank_stands(homes, roles):
-    with story(homes=homes) as run:
+    with story(homes=homes, replays=False) as run:
         run.wait(2)
         run.restart(*(post.name for role in roles for post in run.site.of(role)))
         flap(run, "stager-2")
