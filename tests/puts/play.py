@@ -64,11 +64,19 @@ def judge(case, feeders, is_reversed=False):
     assert totals.pop("waiting") == len(seen)  # which is what Nodes calls those that it did not receive
     assert len(seen) + sum(totals.values()) == case.steps * prod(map(len, case.corners))
     assert set(totals) <= {"keep_rate", "no_target"}
-    # Within five deviations, were all of a step's samples kept or dropped together with the odds of the gate.
     stand_for = sum(1 / chance for _, _, chance, _, _ in feeders.samples)
-    is_alone = prod(map(len, case.corners)) == 1
-    odds = case.keep_rate if is_alone else sqrt(case.keep_rate) if case.asks else 0.5
-    assert abs(stand_for / len(due) - 1) <= 5 * sqrt((1 - odds) / odds / case.steps)
+    assert abs(stand_for - len(due)) <= 5 * deviation(case, due)
+
+
+def deviation(case, due):
+    """The most that the sum of 1 / chance can have. Each put rounds each weight's winners up or down."""
+    by_step = Counter()
+    for (step, weight), n in Counter((step, cases.weight_of(case, step, at)) for step, at in due).items():
+        if (chance := case.keep_rate * weight) < 1:
+            by_step[step] += sqrt(min(n * chance, case.ranks / 4)) / chance
+            if case.asks and not case["domain"]:  # the gate lets all of a step through, or none
+                by_step[step] += n * sqrt(1 / sqrt(case.keep_rate) - 1)
+    return sqrt(sum(each**2 for each in by_step.values()))
 
 
 def play(case, config, openers, is_reversed=False):
