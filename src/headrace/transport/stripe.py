@@ -1,10 +1,12 @@
 """`Stripe`, one of the connections that carry a link's frames, and its implementation on TCP.
 
-This is the only code that moves the bytes of a large model between nodes, so another transport, such as RDMA,
-would implement just this. Order, sharing out and failures are dealt with above it, in link_threads.py and
-striping.py. A payload is read where it lies, and is written straight to where the receiver wants it.
+Only stripes move the bytes of a large model between nodes, so another transport, such as RDMA, would
+implement just this. Order, sharing out and failures are dealt with above it, in link_threads.py and
+striping.py. A payload is read where it lies, and is written straight to where the receiver wants it. Where
+the native tasks are built, pump.py works a plain socket in place of `read` and `write`.
 """
 
+import select
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -28,6 +30,7 @@ class Traffic(NamedTuple):
     undelivered: int = 0  # of those that were written
     received: int = 0  # ever, also in the middle of a payload
     is_waiting: bool = False  # for the peer's machine to answer, as it does also while the peer is paused
+    busy_s: float = 0.0  # for which it has had something to deliver, ever; 0 if the kernel does not say
 
 
 def traffic_of(sock: Stream | None) -> Traffic:
@@ -35,7 +38,8 @@ def traffic_of(sock: Stream | None) -> Traffic:
         with suppress(OSError):  # it has been closed, or is not TCP
             info = sockets.tcp_info(sock)
             is_waiting = bool(info.in_flight or info.probes)
-            return Traffic(info.bytes_acked, info.in_flight + info.unsent, info.bytes_received, is_waiting)
+            undelivered = info.in_flight + info.unsent
+            return Traffic(info.bytes_acked, undelivered, info.bytes_received, is_waiting, info.busy_s)
     return Traffic()
 
 
@@ -69,7 +73,7 @@ class TcpStripe:
     """Takes over a proved socket, with whatever was read from it or queued for it so far."""
 
     def __init__(self, sock: Stream, inbox: Inbox, outbox: Outbox, card: str) -> None:
-        self.sock, self._inbox, self._outbox = sock, inbox, outbox
+        self.sock, self.inbox, self.outbox = sock, inbox, outbox
         self.card = card  # the peer's, by its IP address
         self.flow = Flow()
         self._is_fenced = False
@@ -78,25 +82,32 @@ class TcpStripe:
 
     @property
     def backlog(self) -> int:
-        return self._outbox.nbytes
+        return self.outbox.nbytes
 
     def write(self, *frames: Frame) -> None:
         try:
             for message, payload in frames:
-                self._outbox.add(message, payload)
-            while self._outbox.nbytes:
-                self._outbox.write(self.sock)
+                self.outbox.add(message, payload)
+            while self.outbox.nbytes:
+                self.outbox.write(self.sock)
         except OSError:
-            self._outbox.clear()
-            self._shut()  # the reader takes what has arrived, and then finds the end
+            self.give_up_writing()
             raise
+
+    def give_up_writing(self) -> None:
+        self.outbox.clear()
+        self._shut()  # the reader takes what has arrived, and then finds the end
+
+    def was_reset(self) -> bool:
+        (hang_ups := select.poll()).register(self.sock, select.POLLHUP)
+        return bool(hang_ups.poll(0))
 
     def finish(self) -> None:
         self.sock.shutdown(socket.SHUT_WR)
 
     def read(self, place: Place) -> tuple[Message, Bytes] | None:
-        while not (arrived := self._inbox.pop(place)):
-            if self._is_fenced or not self._inbox.read(self.sock):
+        while not (arrived := self.inbox.pop(place)):
+            if self._is_fenced or not self.inbox.read(self.sock):
                 break
         return arrived
 
@@ -107,8 +118,11 @@ class TcpStripe:
         self._is_fenced = True
         self._shut()
 
-    def close(self) -> None:
-        self._inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
+    def close(self, reset: bool = False) -> None:
+        """With `reset`, what the kernel has not sent yet never is."""
+        if reset:
+            sockets.reset_at_close(self.sock)
+        self.inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
         self.sock.close()
 
     def _shut(self) -> None:
