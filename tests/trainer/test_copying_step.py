@@ -1,9 +1,11 @@
 """A native step takes the copy of the state as it goes, also between hooks, and whatever those write."""
 
 import ctypes
+import itertools
 import mmap
 import os
 from importlib import import_module
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,8 +16,10 @@ from headrace import HeadraceError
 from headrace.core import memory_files
 from headrace.core.messages import Load, Reached, Update
 from headrace.core.stored.records import Decision
-from headrace.trainer import device
-from headrace.trainer.interfaces import PrivateMean, StateChanged
+from headrace.trainer import device, threads
+from headrace.trainer.gradients import private_mean
+from headrace.trainer.gradients.private_mean import PrivateMean
+from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.optimizer import optimizing, rules, sweep
 from headrace.trainer.state import moment_hashes, tensor_copies
@@ -328,7 +332,7 @@ def test_a_hook_is_lent_the_stagers_pages_and_can_neither_spoil_nor_lose_them(ke
     assert not replica.exposes_mean
     pair.own[1].register_step_pre_hook(hook)
     assert replica.exposes_mean
-    private = private_view(fd, 64, replica.spec.nbytes).view("f4", PrivateMean)
+    private = PrivateMean.of(private_view(fd, 64, replica.spec.nbytes), shared)
     os.close(fd)
     replica.apply(private, 1.0)
     assert (shared == 1).all()
@@ -360,3 +364,29 @@ def test_the_trial_tells_how_large_the_copy_will_be():
     for _ in range(2):
         update(replica)
     assert replica._stepped_forms == replica._copy.tensors._forms and len(replica._stepped_forms) == 8
+
+
+@pytest.mark.parametrize("is_told", [True, False])
+def test_a_step_reads_the_lasting_mapping_only_where_no_hook_has_written(is_told, monkeypatch):
+    fd, page = memory_files.create("mean"), mmap.PAGESIZE // 4
+    os.ftruncate(fd, 9 * mmap.PAGESIZE)
+    shared = np.frombuffer(mmap.mmap(fd, 0), "f4")[16 : 16 + 8 * page]
+    shared[:] = np.arange(len(shared))
+    private = PrivateMean.of(private_view(fd, 64, shared.nbytes), shared)
+    os.close(fd)
+    if not is_told:
+        monkeypatch.setattr(private_mean, "open", Mock(side_effect=PermissionError), raising=False)
+    arrays = {n: private[2 * n * page : 2 * (n + 1) * page] for n in range(4)} | {4: np.ones(page, "f4")}
+    arrays[0][-1] = -1  # its last page is also the next one's first
+    found = private.for_reading(arrays)
+    assert all(np.array_equal(found[n], arrays[n]) for n in arrays)
+    assert [n for n in found if np.shares_memory(found[n], shared)] == [2, 3] * is_told
+
+
+def test_a_copy_past_the_cache_is_exact_at_any_alignment(monkeypatch):
+    monkeypatch.setattr(threads, "COLD_BYTES", 0)
+    source = np.random.default_rng(0).integers(1, 256, 400, np.uint8)
+    for start, length in itertools.product(range(0, 70, 3), (1, 63, 64, 65, 300)):
+        target = np.zeros(400, np.uint8)
+        threads.copy_on_threads([(target[start : start + length], source[5 : 5 + length])])
+        assert target.tolist() == [0] * start + [*source[5 : 5 + length]] + [0] * (400 - start - length)

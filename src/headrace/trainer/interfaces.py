@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from typing import Any, NoReturn, Protocol, runtime_checkable
 
-import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
@@ -19,10 +18,6 @@ class StateChanged(HeadraceError):
 
     def __init__(self) -> None:
         super().__init__("The weights or the optimizer changed outside trainer.step: leave that to it.")
-
-
-class PrivateMean(np.ndarray[Any, Any]):
-    """A mean that is mapped copy-on-write for one update, so that no write to it reaches anybody else."""
 
 
 class GradientSink(Protocol):

@@ -223,12 +223,39 @@ static PyObject *step(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+__attribute__((target("avx2"))) static void copy_cold(char *to, const char *from, size_t size) {
+    size_t at = -(uintptr_t)to % sizeof(Line);
+    if (at > size) at = size;
+    memcpy(to, from, at);
+    for (; at + sizeof(Line) <= size; at += sizeof(Line)) {
+        __builtin_prefetch((void *)((uintptr_t)(from + at) + AHEAD_BYTES));
+        for (int half = 0; half < 2; half++)
+            _mm256_stream_si256((__m256i *)(to + at) + half, _mm256_loadu_si256((const __m256i *)(from + at) + half));
+    }
+    memcpy(to + at, from + at, size - at);
+    _mm_sfence();
+}
+
+/* copy(target, source) writes past the cache, which memcpy does only for one very large block. They must not
+ * overlap. Call it only if usable() is true. */
+static PyObject *copy(PyObject *module, PyObject *arguments) {
+    Py_buffer to, from;
+    if (!PyArg_ParseTuple(arguments, "w*y*", &to, &from)) return NULL;
+    int is_sound = to.len == from.len;
+    Py_BEGIN_ALLOW_THREADS;
+    if (is_sound) copy_cold(to.buf, from.buf, (size_t)to.len);
+    Py_END_ALLOW_THREADS;
+    PyBuffer_Release(&to), PyBuffer_Release(&from);
+    return is_sound ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "these arrays differ in length");
+}
+
 static PyObject *usable(PyObject *module, PyObject *unused) {
     return PyBool_FromLong(__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"));
 }
 
 static PyMethodDef methods[] = {
-    {"step", step, METH_VARARGS, NULL}, {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
+    {"step", step, METH_VARARGS, NULL}, {"copy", copy, METH_VARARGS, NULL},
+    {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_steps", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__steps(void) { return PyModuleDef_Init(&definition); }

@@ -37,7 +37,8 @@ from headrace.core.stored.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
-from headrace.trainer.interfaces import PrivateMean, Replica, Saving, StateChanged, Streamable
+from headrace.trainer.gradients.private_mean import PrivateMean
+from headrace.trainer.interfaces import Replica, Saving, StateChanged, Streamable
 from headrace.trainer.loop.kept_mean import MeanKeeper
 
 log = logging.getLogger(__name__)
@@ -435,7 +436,7 @@ class ReplicaDriver(Generic[BatchT]):
         spec = self._replica.spec
         if not (self._private and self._replica.exposes_mean):
             return self._vector(offset)
-        return self._private(offset, spec.nbytes).view(spec.dtype, PrivateMean)
+        return PrivateMean.of(self._private(offset, spec.nbytes), self._vector(offset))
 
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from headrace.trainer.gradients.gradients import Gradients, MeanReader
-from headrace.trainer.interfaces import PrivateMean
+from headrace.trainer.gradients.private_mean import PrivateMean
 from headrace.trainer.loop.costly_lines import CostlyLines
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.draws import drawing_from
@@ -87,7 +87,7 @@ class Stepping:
                     self._step_unseen(vector, guard)
                 elif self.sweeps_between(hooks):
                     gradients.lend(vector, self._clip_norm, isinstance(vector, PrivateMean))
-                    self._sweep_between(hooks, guard)
+                    self._sweep_between(vector, hooks, guard)
                 else:  # any thread could write to a parameter's own `.grad`
                     with self._timing_pytorch():
                         guard.step_first([], None)
@@ -128,7 +128,7 @@ class Stepping:
         vars(optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
         guard.after_step(hashed, hooks_follow=False)
 
-    def _sweep_between(self, hooks: StepHooks, guard: StepGuard) -> None:
+    def _sweep_between(self, vector: NDArray[Any], hooks: StepHooks, guard: StepGuard) -> None:
         """The step is planned from all that the first hooks have left, so they may write as they like."""
         optimizer, trained = self.optimizer, self.gradients.parameters
         with self._shared.settling_doubts():
@@ -145,7 +145,7 @@ class Stepping:
             is_usual = len(args) == 1 and not kwargs and optimizing.has_stock_step(optimizer)
             possible = sweep.plan(optimizer, trained, plain.values()) if is_usual else []
             planned = [each for each in possible if each.number in plain]
-            hashed = self._sweep(planned, sweep.reader_of(plain), guard)
+            hashed = self._sweep(planned, sweep.reader_of(plain, vector), guard)
             for each in planned:
                 each.written[0].grad = None
             with (

@@ -18,6 +18,7 @@ from torch.optim import Optimizer
 
 from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.gradients.private_mean import PrivateMean
 from headrace.trainer.loop.costly_lines import line_of
 from headrace.trainer.optimizer import optimizing, rules
 from headrace.trainer.threads import side_by_side
@@ -171,9 +172,11 @@ def step_in_place(swept: Iterable[Swept], mean: MeanReader) -> list[Pass]:
     return passes
 
 
-def reader_of(gradients: Mapping[int, Tensor]) -> MeanReader:
-    """They are by their parameters' numbers, and as plain as those."""
+def reader_of(gradients: Mapping[int, Tensor], mean: NDArray[Any]) -> MeanReader:
+    """They are by their parameters' numbers, and as plain as those. They may be views of the mean."""
     values = {number: _values_of(each) for number, each in gradients.items()}
+    if isinstance(mean, PrivateMean):
+        values = mean.for_reading(values)
     return MeanReader(lambda number, start, stop: values[number][start:stop], 1.0)
 
 

@@ -60,7 +60,7 @@ class Trial:
         self._replica, self._stepping, self._gradients = replica, stepping, stepping.gradients
         self._optimizer, self._parameters = stepping.optimizer, stepping.parameters
         self.unsaved = UnsavedState(stepping)
-        self._known: NDArray[Any] | None = None  # kept between steps, where the host holds no saved state
+        self._known: NDArray[Any] | None = None  # kept between steps, since its pages take long to get
 
     def fingerprint(self) -> int:
         """Run the trial, and leave everything as it was found."""
@@ -73,11 +73,10 @@ class Trial:
         name, unsaved = type(self._optimizer).__name__, self.unsaved
         with self._leaving_no_trace(), self._first_tensors_put_back(original):
             try:
-                self._known = self._known_values() if is_held and not self._gradients.blocks else None
                 direct = self._trial(reload=False)
                 unsaved.note_first_trial()
                 self._replica.load(original)
-                reloaded = self._trial(reload=True)
+                reloaded = self._trial(reload=True, keeps_known=is_held)
                 unsaved.check_second_trial()
             except HeadraceError:
                 raise
@@ -108,6 +107,8 @@ class Trial:
                 f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
                 "with the earlier settings, or start a new run from the weights that `headrace export` gives."
             ) from error
+        finally:
+            self._known = None
 
     @contextmanager
     def _leaving_no_trace(self) -> Iterator[None]:
@@ -137,7 +138,7 @@ class Trial:
                 if snapshot.digest(own) != snapshot.digest(value):
                     own.copy_(value)
 
-    def _trial(self, reload: bool) -> int:
+    def _trial(self, reload: bool, keeps_known: bool = True) -> int:
         """The digest after known steps from known weights."""
         trained = self._gradients.parameters
         for parameter in trained:
@@ -147,6 +148,8 @@ class Trial:
         self._stepping.clear_gradients()
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
+                if not keeps_known:  # the host is about to hold the state three times
+                    self._known = None
                 self._replica.state_bytes = len(saved := self._replica.hold())
                 self._replica.load(saved)
                 del saved
@@ -173,7 +176,9 @@ class Trial:
         """The pattern is a mean as it stands, except on an int8 wire."""
         gradients = self._gradients
         if not gradients.blocks:
-            return (self._known_values() if self._known is None else self._known)[shift:]
+            if self._known is None:
+                self._known = self._known_values()
+            return self._known[shift:]
         mean = np.zeros(gradients.elements, gradients.dtype)
         gradients.flags_in(mean)[:] = 1
         for place in gradients.places:
