@@ -30,6 +30,7 @@ typedef struct {
     float scale;
     const float *gradient, *from[MOST_TENSORS];
     float *to[MOST_TENSORS], *old; /* the last gets the weights as they were, unless it is NULL */
+    int stores;                    /* or else the results are only hashed */
     Py_ssize_t tensors, count;
     uint64_t read[MOST_TENSORS], written[MOST_TENSORS];
 } Job;
@@ -102,6 +103,7 @@ INLINE void adam_in_one_go(const Job *job, Rule rule, Py_ssize_t at, __m256i wri
     const float *from[] = {job->from[0] + at, job->from[1] + at, job->from[2] + at, job->gradient + at};
     float *to[] = {job->to[0] + at, job->to[1] + at, job->to[2] + at}, scale = job->scale;
     float *old = job->old ? job->old + at : NULL;
+    int stores = job->stores;
     __m256 take = _mm256_set1_ps(rule.take < 0.5f ? rule.take : rule.take - 1);
     for (int line = 0; line < RUN; line += LINE_VALUES) {
         __m256 lines[MOST_TENSORS][2];
@@ -121,14 +123,17 @@ INLINE void adam_in_one_go(const Job *job, Rule rule, Py_ssize_t at, __m256i wri
         for (int t = 0; t < MOST_TENSORS; t++) {
             int is_cold = from[t] != to[t] && (uintptr_t)to[t] % sizeof(__m256) == 0;
             for (int half = 0; half < 2; half++) {
-                if (is_cold) _mm256_stream_ps(to[t] + line + half * LANES, lines[t][half]);
-                else _mm256_storeu_ps(to[t] + line + half * LANES, lines[t][half]);
+                if (stores && is_cold) _mm256_stream_ps(to[t] + line + half * LANES, lines[t][half]);
+                else if (stores) _mm256_storeu_ps(to[t] + line + half * LANES, lines[t][half]);
                 written[t][half] = added(written[t][half], (__m256i)lines[t][half], LOAD(SECRET + line / LINE_VALUES, half));
             }
         }
     }
     for (int t = 0; t < MOST_TENSORS; t++) scramble(written[t], (const char *)SECRET + sizeof SECRET - STRIPE);
 }
+
+/* Whether that tensor is left as it was, and so is hashed as it is read. */
+INLINE int is_kept(const Job *job, int t) { return !job->stores || job->from[t] != job->to[t]; }
 
 INLINE void work(Job *job) {
     __m256i read[MOST_TENSORS][2], written[MOST_TENSORS][2];
@@ -145,12 +150,12 @@ INLINE void work(Job *job) {
         if (rule.is_adam && !rule.roots && !rule.is_complex && !is_last) {
             adam_in_one_go(job, rule, at, written);
             for (int t = 0; t < MOST_TENSORS; t++)
-                if (job->from[t] != job->to[t]) add_blocks(read[t], (const char *)(job->from[t] + at), size);
+                if (is_kept(job, t)) add_blocks(read[t], (const char *)(job->from[t] + at), size);
             continue;
         }
         load(g, job->gradient + at, n);
         for (int t = 0; t < job->tensors; t++) {
-            int is_apart = job->from[t] != job->to[t];
+            int is_apart = is_kept(job, t);
             load(runs[t], job->from[t] + at, n);
             if (is_apart && is_last) job->read[t] = end_hash(read[t], (char *)runs[t], size, total);
             else if (is_apart) add_blocks(read[t], (char *)runs[t], size);
@@ -162,7 +167,7 @@ INLINE void work(Job *job) {
         if (rule.is_adam) adam(rule, runs[0], runs[1], runs[2], g, n, n % rule.lanes);
         else sgd(rule, runs[0], job->tensors > 1 ? runs[1] : NULL, g, n);
         for (int t = 0; t < job->tensors; t++) {
-            store(job->to[t] + at, runs[t], n, job->from[t] != job->to[t]);
+            if (job->stores) store(job->to[t] + at, runs[t], n, job->from[t] != job->to[t]);
             if (is_last) job->written[t] = end_hash(written[t], (char *)runs[t], size, total);
             else add_blocks(written[t], (char *)runs[t], size);
         }
@@ -198,8 +203,8 @@ static PyObject *check_and_work(Job *job, const Py_buffer *views, const Py_buffe
 /* step(rule, scale, (gradient, *sources, *targets)[, old, mark]) returns three hashes of sources, which are 0 if
  * stepped in place, and three of targets. The weights come before their moments. They are also copied to `old`,
  * and the first byte of `mark` is then set. Call it only if usable() is true. */
-static PyObject *step(PyObject *module, PyObject *arguments) {
-    Job job = {0};
+static PyObject *step_or_rehearse(PyObject *arguments, int stores) {
+    Job job = {.stores = stores};
     Rule *r = &job.rule;
     unsigned long long roots, set_threads;
     PyObject *arrays, *result = NULL;
@@ -222,6 +227,11 @@ static PyObject *step(PyObject *module, PyObject *arguments) {
     PyBuffer_Release(&old), PyBuffer_Release(&mark);
     return result;
 }
+
+static PyObject *step(PyObject *module, PyObject *arguments) { return step_or_rehearse(arguments, 1); }
+
+/* As step, but nothing is written to the targets, and the sources are always hashed. */
+static PyObject *rehearse(PyObject *module, PyObject *arguments) { return step_or_rehearse(arguments, 0); }
 
 __attribute__((target("avx2"))) static void copy_cold(char *to, const char *from, size_t size) {
     size_t at = -(uintptr_t)to % sizeof(Line);
@@ -254,8 +264,8 @@ static PyObject *usable(PyObject *module, PyObject *unused) {
 }
 
 static PyMethodDef methods[] = {
-    {"step", step, METH_VARARGS, NULL}, {"copy", copy, METH_VARARGS, NULL},
-    {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
+    {"step", step, METH_VARARGS, NULL}, {"rehearse", rehearse, METH_VARARGS, NULL},
+    {"copy", copy, METH_VARARGS, NULL}, {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_steps", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__steps(void) { return PyModuleDef_Init(&definition); }

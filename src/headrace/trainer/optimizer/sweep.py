@@ -108,11 +108,15 @@ class Pass:
     """One parameter's step, as far as it has got. It holds views of the tensors until `release`."""
 
     def __init__(
-        self, swept: Swept, into: list[Tensor] | None = None, old: PieceCopies | None = None
+        self,
+        swept: Swept,
+        into: list[Tensor] | None = None,
+        old: PieceCopies | None = None,
+        rehearsed_on: list[Tensor] | None = None,
     ) -> None:
-        """Without `into` it is made in place."""
-        self.swept = swept
-        sources = [*map(_values_of, swept.written)]
+        """Without `into` it is made in place. One that is rehearsed reads those tensors, and only hashes."""
+        self.swept, self._kernel = swept, rules.kernel.rehearse if rehearsed_on else rules.kernel.step
+        sources = [*map(_values_of, rehearsed_on or swept.written)]
         pairs = zip(into or swept.written, swept.written, sources, strict=True)
         self._arrays = sources + [values if to is of else _values_of(to) for to, of, values in pairs]
         self._old = (_values_of(old.room), memoryview(old.marks)) if old else None
@@ -126,7 +130,7 @@ class Pass:
     def step(self, mean: MeanReader, start: int, stop: int) -> None:
         arrays = mean.read(self.swept.number, start, stop), *[each[start:stop] for each in self._arrays]
         old = (self._old[0][start:stop], self._old[1][start // PIECE_VALUES :]) if self._old else ()
-        self._hashes[start] = rules.kernel.step(self.swept.rule, mean.scale, arrays, *old)
+        self._hashes[start] = self._kernel(self.swept.rule, mean.scale, arrays, *old)
         if self.is_done:
             self.release()
 

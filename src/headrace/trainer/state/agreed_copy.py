@@ -6,7 +6,7 @@ and its hooks may hold them. Only the rest, such as the rate and the scheduler, 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -75,9 +75,12 @@ class AgreedCopy:
             self._rest, others = snapshot.flatten(self._stepping.saved(), canonical=False)
         return [*self._in_place, *others]
 
-    def put_back(self) -> None:
+    def copied(self) -> list[tuple[Tensor, Tensor]]:
+        return self.tensors.copies_of(self._in_place)
+
+    def put_back(self, but: Container[int] = ()) -> None:
         """The model has the statistics and the extra state once they are reverted."""
-        others = self.tensors.put_back(self._in_place)
+        others = self.tensors.put_back(self._in_place, but)
         for tensor, kept in self._sparse:
             with torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor):  # as in `_copy`
                 copy_sparse(tensor, kept)

@@ -42,7 +42,7 @@ class CopyingStep(StepGuard):
         self._unread = {
             id(each): (room, value) for each, value in unread if (room := kept.room_of(each)) is not None
         }
-        _require_hashes([(each, value) for each, value in unread if id(each) not in self._unread])
+        require_hashes([(each, value) for each, value in unread if id(each) not in self._unread])
 
     def around_hooks(self) -> AbstractContextManager[None]:
         self._token = 0  # they may change the gradients
@@ -89,11 +89,11 @@ class CopyingStep(StepGuard):
             if id(moment) in self._unread
         ):
             raise StateChanged
-        _require_hashes([*self._unread.values()])  # those that have not moved, in their copies
+        require_hashes([*self._unread.values()])  # those that have not moved, in their copies
         return passes
 
 
-def _require_hashes(expected: list[tuple[Tensor, int]]) -> None:
+def require_hashes(expected: list[tuple[Tensor, int]]) -> None:
     # I3: nothing is built on a moment that has gone wrong under its tripwire
     if hash_tensors([tensor for tensor, _ in expected]) != [value for _, value in expected]:
         raise StateChanged

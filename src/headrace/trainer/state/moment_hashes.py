@@ -5,6 +5,7 @@ large moment's serves until the next step, as long as its tripwire is unbroken (
 That step hashes the moment as it reads it, so even a fault of the memory is found before it is built on.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import torch
@@ -59,6 +60,10 @@ class MomentHashes:
                 self._wired.append((wire, value))
             elif self._is_scheduler_stock and not script_runs:
                 self._stepped.append((tensor, Hashed.of(tensor, value)))
+
+    def presume(self, hashed: Iterable[tuple[Tensor, int]]) -> None:
+        """The next digest has these hashes for those tensors. The caller must hold it to them later."""
+        self._stepped = [(tensor, Hashed.of(tensor, value)) for tensor, value in hashed]
 
     def digest(self, state: Any) -> int:
         """Reads all of it, but for what has a tripwire, or was just hashed in a step."""

@@ -8,7 +8,7 @@ import ctypes
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
@@ -42,7 +42,7 @@ from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.early import EarlySweep
 from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
-from headrace.trainer.optimizer.stepping import UNGUARDED, Stepping
+from headrace.trainer.optimizer.stepping import UNGUARDED, StepGuard, Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.copying_step import CopyingStep
 from headrace.trainer.state.garbage import uncollected
@@ -50,6 +50,7 @@ from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.overflow import OverflowCheck
+from headrace.trainer.state.repeating_step import RepeatingStep, Spared, to_spare
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.tensor_copies import Form
@@ -107,7 +108,8 @@ class TorchReplica:
         self._overflow = OverflowCheck(trained, optimizer, bool(hooks))
         self._copy = self.state.new_copy()
         self._stepped_forms: list[Form] = []  # of the copy's tensors, once the optimizer has stepped
-        self._is_repeating = False
+        self._repeating: dict[int, Spared] | None = None  # during a repeat: what has not been put back
+        self._base_hashes: Mapping[int, int] = {}  # by `id`: of the tensors that the copy was taken of
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
@@ -293,9 +295,7 @@ class TorchReplica:
         state, guard = self.state, UNGUARDED
         state.form.check_strides()
         if self._moments:
-            # One that repeats its steps may be the only replica, whose copy must outlast a check of it all.
-            sets_wires, script_runs = not (self.early or self._is_repeating), bool(state.extras.settled)
-            guard = CopyingStep(self._copy.tensors, self._moments, self.early, token, sets_wires, script_runs)
+            guard = self._guard_of(self._moments, token)
         self._stepping.adopt()
         state.buffers.advance(vector, decision.maxima if decision else ())
         self.discard()
@@ -315,6 +315,13 @@ class TorchReplica:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
 
+    def _guard_of(self, moments: MomentHashes, token: int) -> StepGuard:
+        script_runs = bool(self.state.extras.settled)
+        if self._repeating is not None:
+            moments.forget()
+            return RepeatingStep(self._repeating, moments, script_runs)
+        return CopyingStep(self._copy.tensors, moments, self.early, token, not self.early, script_runs)
+
     def note_trial_step(self) -> None:
         """Only in the trial has the optimizer all of its state before the first batch."""
         self._stepped_forms = self._copy.forms()
@@ -327,15 +334,16 @@ class TorchReplica:
 
     @uncollected()
     def keep_copy(self) -> None:
+        self._base_hashes = self._moments.checked if self._moments else {}
         self._copy.renew(is_owed=self._may_sweep)
 
     def drop_copy(self) -> None:
         self._copy.drop()
 
-    def put_back(self) -> None:
+    def put_back(self, but: Container[int] = ()) -> None:
         self.state.form.check_trained()
         self._before_change()
-        self._copy.put_back()
+        self._copy.put_back(but)
         self.state.revert()
         self.state.settle()
         self.state.form.note_strides()
@@ -344,17 +352,27 @@ class TorchReplica:
     def repeat(self, vector: NDArray[Any], loss: float, decision: Decision | None = None) -> None:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
-            self.put_back()
+            self.put_back(but=(spared := self._spared_in_a_repeat()))
+            if self._moments:
+                self._moments.presume((each.tensor, each.hash_of_copy) for each in spared.values())
             # I3: damage from before the copy was taken would confirm itself.
             if decision and decision.base_state and self.digest() != decision.base_state:
                 raise StateChanged
             with optimizing.hooks_suspended(self._optimizer), self._settings.repeating():
                 try:
-                    self._is_repeating = True
+                    self._repeating = spared
                     self.apply(vector, loss, 0, decision)
                 finally:
-                    self._is_repeating = False
+                    self._repeating = None
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
+
+    def _spared_in_a_repeat(self) -> dict[int, Spared]:
+        """Nothing, if any of the script's code would run before the step, and could look at the tensors."""
+        if not (self._moments and self._may_sweep) or self._hooks or self.state.extras.settled:
+            return {}
+        if not optimizing.has_stock_step(self._optimizer):
+            return {}
+        return to_spare(self._copy.copied(), self._base_hashes, self._moments.checked)
 
     def why_not_reproducible(self) -> str:
         return why_not_reproducible(self._optimizer)

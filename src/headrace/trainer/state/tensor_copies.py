@@ -6,7 +6,7 @@ cuts that step short, `complete` then makes every copy whole.
 
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -142,15 +142,25 @@ class TensorCopies:
         self._unwire()
         self._copy_owed(self._owed.keys() - map(id, but))
 
-    def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
-        """Writes the first copies over these tensors. Returns the others, each in memory of its own."""
+    def copies_of(self, tensors: list[Tensor]) -> list[tuple[Tensor, Tensor]]:
+        """Each of the first tensors with its copy, unless its form has changed."""
+        self.complete()
+        every = zip(tensors, self._copies, self._forms, strict=False)
+        return [(tensor, kept) for tensor, kept, form in every if Form.of(tensor) == form]
+
+    def put_back(self, tensors: list[Tensor], but: Container[int] = ()) -> list[Tensor]:
+        """Writes the first copies over these tensors, but for some by their `id`.
+
+        Returns the other copies, each in memory of its own.
+        """
         self.complete()
         tensors = [*map(local, tensors)]
         pairs = [*zip(self._copies, self._forms, strict=True)]
         for tensor, (kept, form) in zip(tensors, pairs, strict=False):
             if Form.of(tensor) != form:
                 tensor.data = torch.empty_like(kept, device=form.device)
-        _copy(tensors, self._copies[: len(tensors)])
+        places = [place for place, tensor in enumerate(tensors) if id(tensor) not in but]
+        _copy([tensors[place] for place in places], [self._copies[place] for place in places])
         return [kept.to(form.device, copy=True) for kept, form in pairs[len(tensors) :]]
 
     def _copy_owed(self, ids: set[int]) -> None:
