@@ -9,7 +9,7 @@ import dis
 import math
 import warnings
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, Flag
@@ -299,13 +299,17 @@ def dumps(state: Any) -> bytes:
     return b"".join([file.header, *(array.data for array in file.arrays)])
 
 
-def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
+def loads(
+    data: Bytes | bytes,
+    like: Any = ABSENT,
+    copies_of: Callable[[list[Tensor]], Iterable[Tensor]] = lambda flat: map(torch.clone, flat),
+) -> Any:
     """The state, in tensors of its own: each on the device of its counterpart in `like`, or on the CPU.
 
-    Raises ValueError if the data is damaged or foreign.
+    `copies_of` copies their bytes. Raises ValueError if the data is damaged or foreign.
     """
     try:
-        contents, tensors = _parse(data, torch.clone)
+        contents, tensors = _parse(data, copies_of)
         checks = (check(bytes(contents.tree), tensors) for check in (_checksum, _unnumbered_checksum))
         if contents.check not in checks:
             raise ValueError("its checksum does not match")
@@ -320,23 +324,25 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
 def views(data: Bytes | bytes, like: Any, own: Callable[[Tensor], Tensor] = lambda view: view) -> Any:
     """As `loads`, but the tensors lie in `data` and are neither read nor checked. Each goes through `own`."""
     try:
-        contents, tensors = _parse(data, own)
+        contents, tensors = _parse(data, partial(map, own))
         return unflatten(bytes(contents.tree), tensors, like)
     except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
         raise_if_a_handlers(error)
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
-def _parse(data: Bytes | bytes, own: Callable[[Tensor], Tensor]) -> tuple[_Contents, list[Tensor]]:
+def _parse(
+    data: Bytes | bytes, own: Callable[[list[Tensor]], Iterable[Tensor]]
+) -> tuple[_Contents, list[Tensor]]:
     """safetensors reads only `bytes`, and a copy of the file for it would be one more of the whole state."""
     with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it has no read-only tensors
         whole = torch.frombuffer(data, dtype=torch.uint8)
     first = 8 + int.from_bytes(bytes(data[:8]), "little")
     header = msgspec.json.decode(bytes(data[8:first]))
     contents = msgspec.json.decode(header.pop("__metadata__")[METADATA_KEY], type=_Contents)
-    tensors = []
-    for entry in (header[str(number)] for number in range(len(header))):
-        view = own(whole[first:][slice(*entry["data_offsets"])])
+    tensors, entries = [], [header[str(number)] for number in range(len(header))]
+    flat = own([whole[first:][slice(*entry["data_offsets"])] for entry in entries])
+    for entry, view in zip(entries, flat, strict=True):
         tensors.append(view.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
     if first + sum(tensor.nbytes for tensor in tensors) != len(whole):
         raise ValueError("its length is not that of its tensors")

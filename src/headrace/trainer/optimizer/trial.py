@@ -27,8 +27,10 @@ from headrace.trainer.optimizer.unsaved_state import UnsavedState
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.whole_state import WholeState
 from headrace.trainer.team.tensors import local
+from headrace.trainer.threads import copy_on_threads
 
 TRIAL_STEPS = 3
+PERIODS_IN_A_TILE = 256  # of the pattern below: a megabyte
 NO_CLOSURE = (
     "use an optimizer and a scheduler whose step() needs no closure, since a version has only one averaged "
     "gradient."
@@ -198,6 +200,6 @@ def _fill(tensor: Tensor, pattern: NDArray[Any]) -> None:
 
 
 def _repeat_into(out: NDArray[Any], pattern: NDArray[Any]) -> None:
-    whole = len(out) - len(out) % len(pattern)
-    out[:whole].reshape(-1, len(pattern))[:] = pattern
-    out[whole:] = pattern[: len(out) - whole]
+    tile = np.tile(pattern.astype(out.dtype), min(PERIODS_IN_A_TILE, len(out) // len(pattern) + 1))
+    parts = (out[at : at + len(tile)] for at in range(0, len(out), len(tile)))
+    copy_on_threads([(part.view(np.uint8), tile[: len(part)].view(np.uint8)) for part in parts])

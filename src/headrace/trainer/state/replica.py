@@ -45,6 +45,7 @@ from headrace.trainer.optimizer.settings import ScriptSettings
 from headrace.trainer.optimizer.stepping import UNGUARDED, StepGuard, Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.copying_step import CopyingStep
+from headrace.trainer.state.files import file_of, state_of
 from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
@@ -393,7 +394,7 @@ class TorchReplica:
     def hold(self) -> Bytes | bytes | HeldState:
         """As `save`, for this replica's own `load` alone."""
         self.state.form.check_entries()
-        return HeldState.of(self._saved_tree()) or self.save()
+        return HeldState.of(tree := self._saved_tree()) or file_of(tree)
 
     def _saved_tree(self) -> Any:
         return self.state.tree()
@@ -453,7 +454,7 @@ class TorchReplica:
         return device_of(self._parameters)
 
     def _read(self, data: Bytes | bytes | HeldState, like: Any) -> Any:
-        return data.loads(like) if isinstance(data, HeldState) else snapshot.loads(data, like)
+        return data.loads(like) if isinstance(data, HeldState) else state_of(data, like)
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""

@@ -1,7 +1,6 @@
 """One teammate's part of a replica. Every teammate makes the same calls on it, in the same order."""
 
 import json
-import mmap
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -28,6 +27,7 @@ from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import Saving
 from headrace.trainer.state.buffers import Count
+from headrace.trainer.state.files import file_of
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
@@ -128,7 +128,7 @@ class TeamReplica(TorchReplica):
 
     def save(self) -> Bytes:
         """Of this trainer's boxes alone, which is all that the trial needs."""
-        return _file_of(self._saved_tree())
+        return file_of(self._saved_tree())
 
     def _saved_tree(self) -> Any:
         tree = self.state.tree()
@@ -148,7 +148,7 @@ class TeamReplica(TorchReplica):
             return open(self._lockstep.channel.hand_out(fds)[0], "rb")
 
     def load_tree(self, tree: dict[str, Any]) -> None:
-        self.load(_file_of(_own_boxes(self._divided(_own_boxes(tree), self.state.tree()))))
+        self.load(file_of(_own_boxes(self._divided(_own_boxes(tree), self.state.tree()))))
 
     def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
         return TeamSaving(self._lockstep, self._saves, tree, share, room)
@@ -233,10 +233,3 @@ def _own_boxes(tree: dict[str, Any]) -> Any:
     """Not by PyTorch's `tree_map`, which would keep the old moments alive until a collection."""
     text, tensors = snapshot.flatten(tree, canonical=False)
     return snapshot.unflatten(text, [local(each).detach() for each in tensors], tree)
-
-
-def _file_of(boxes: Any) -> Bytes:
-    """In a mapping of its own, since an allocator might keep that much for good."""
-    image = snapshot.image(boxes)
-    room: Bytes = np.frombuffer(mmap.mmap(-1, image.nbytes, mmap.MAP_PRIVATE), np.uint8)
-    return np.concatenate([np.frombuffer(image.header, np.uint8), *image.arrays], out=room)
