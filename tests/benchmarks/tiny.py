@@ -43,6 +43,13 @@ def main(name, options, **constants):
 
 
 @tiny
+def late(_):
+    constants = {"SPIN_UP": 1, "STEPS_APART": 1, "BATCH": 2, "SNAPSHOTS": 2, "BETAS": (0.9,) * 4}
+    result = main("late", "--steps 2 --more 1", **constants)
+    assert len(result) == 6 and all(math.isfinite(sum(each["losses"]["2"])) for each in result.values())
+
+
+@tiny
 def allreduce(_):
     result = main("allreduce", "--mb 1 --trainers 2 --rounds 4 --dtype float32")
     assert result["failures"] == [] and result["gloo_ratio_1mb"] > 0

@@ -93,7 +93,7 @@ def test_a_full_gpu_has_its_trial_on_the_host(as_a_gpu, monkeypatch):
     roomy = make(lambda: mlp().to(as_a_gpu))[1]
     monkeypatch.setattr(held_state, "free_bytes", lambda _: 0)
     full = make(lambda: mlp().to(as_a_gpu))[1]
-    assert full.hold() == full.save() == roomy.save() and full.spec == roomy.spec
+    assert bytes(full.hold()) == full.save() == roomy.save() and full.spec == roomy.spec
 
 
 def test_an_optimizer_that_keeps_state_outside_its_state_dict_fails_its_trial(as_a_gpu):
