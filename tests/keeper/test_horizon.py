@@ -29,6 +29,23 @@ def test_a_load_is_shed_only_once_it_has_lasted():
     assert min(found[: 4 * 29]) == 1 and found[-1] < 0.12
 
 
+def shed_at(stock_at):
+    """A load of 1.2, in steps of 4 s, whose stock takes a quarter of a minute to pass the reserve."""
+    horizon = Horizon(1.0, 0.0)
+    for now in range(100):
+        horizon.update(now, Flows(INTAKE, stock_at(now), 1.2 * INTAKE, 1.2 * INTAKE, step_s=4))
+        if horizon.rate < 1:
+            return now
+
+
+def test_a_mild_overload_is_timed_from_its_start_and_not_from_its_backlog():
+    assert 30 <= shed_at(lambda now: 0.2 * INTAKE * now) <= 31
+
+
+def test_a_load_that_left_no_stock_was_not_above_the_intake_whatever_was_measured():
+    assert shed_at(lambda now: 0.2 * INTAKE * max(0, now - 20)) >= 50
+
+
 def test_a_backlog_that_was_cleared_is_forgotten():
     horizon = Horizon(1.0, 0.0)
     for began_s in range(0, 120, 30):
@@ -81,6 +98,14 @@ def test_a_backlog_is_thinned_by_the_usual_step_though_a_pause_lengthened_the_re
         step_s = 4 if tick // 4 in odd_s else 2
         horizon.update(tick / 4, Flows(**HEAVY, demand=DEMAND, latest_demand=DEMAND, step_s=step_s))
     assert horizon.stocking.limit_s and horizon.stocking.step_s == 2
+
+
+def test_the_keep_rate_does_not_jump_with_an_odd_reading_of_the_step():
+    horizon = overloaded()
+    before = horizon.rate
+    for tick in range(4 * 8):
+        horizon.update(20 + tick / 4, Flows(INTAKE, 2 * INTAKE, DEMAND, DEMAND, step_s=4))
+        assert horizon.rate == pytest.approx(before, rel=0.04)
 
 
 def test_trainers_that_are_short_of_samples_get_more_soon_but_no_flood():

@@ -110,6 +110,7 @@ class Horizon:
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
         self._reserve = float("inf")  # in bytes, at the last intake that was known
         self._excessive_at = float("-inf")
+        self._above_s = 0.0  # for which the demand has been above the intake, with or without a backlog
         self._steps_s: deque[float] = deque(maxlen=512)  # the readings since the load grew heavy
         self._follows_latest = False
         self._tried_intake = 0.0  # what is supplied in place of the measured one, since the stock ran dry
@@ -138,6 +139,8 @@ class Horizon:
         if step_s:
             self.known_period_s = period_s
         if flows.demand > 0:
+            if flows.intake:  # if it followed each odd reading, the keep rate would swing to fill it
+                self._reserve = RESERVE * max(usual_s, least_s) * flows.intake
             self._steer(now, tick_s, flows, excessive=flows.stock > limit_s * flows.intake > 0)
         if self.rate < 1:
             self._patience.note_shedding(now)
@@ -172,7 +175,7 @@ class Horizon:
 
     def _usual_step_s(self, now: float, step_s: float) -> float:
         """One pause of a rank lengthens the readings for several steps."""
-        if self.rate >= 1 and now - self._doubted_at >= self.period_s:
+        if self.rate >= 1 and not self._above_s and now - self._doubted_at >= self.period_s:
             self._steps_s.clear()
         if not step_s:
             return 0.0
@@ -189,8 +192,6 @@ class Horizon:
         return min((stock for _, _, stock in recent), default=default)
 
     def _steer(self, now: float, tick_s: float, flows: Flows, excessive: bool) -> None:
-        if flows.intake:
-            self._reserve = RESERVE * self.period_s * flows.intake
         if excessive:  # stagers thin that. If the keep rate made up for it too, they would run out.
             self._excessive_at = now
         elapsed_s = now - self._history[-1][0] if self._history else 0.0
@@ -198,6 +199,8 @@ class Horizon:
         self._history.append((now, flows.demand, flows.stock))
         while now - self._history[0][0] > LOAD_OVER * self.period_s:
             self._history.popleft()
+        possible = self._possible_intake(now, flows, excessive)
+        self._above_s = self._above_s + tick_s if self.rate >= 1 and flows.demand > possible > 0 else 0.0
         if not flows.intake:
             # If training has stopped, the rate stays, so that those steps are kept like the others.
             # If it is short of samples, the rate rises until the intake can be measured again. A jump to 1
@@ -216,10 +219,10 @@ class Horizon:
             growth = min(PROBING, DRY_GROWTH * sqrt(tried / flows.intake))
             self._tried_intake = min(tried * growth**steps, flows.demand)
         load = min(flows.latest_demand, fmean(d for _, d, _ in self._history)) if self.rate >= 1 else 0.0
-        is_heavy = lacking <= 0 and load > self._possible_intake(now, flows, excessive)
+        is_heavy = lacking <= 0 and load > possible
         if is_heavy and not (flows.is_full or self._patience.is_spent(now, self.period_s)):
             self._doubted_at = now
-            self._patience.note_heavy(tick_s, load)
+            self._patience.note_heavy(max(tick_s, self._build_up_s(flows)), load)
         elif is_heavy or self.rate < 1:
             if self.rate >= 1:
                 log.info(
@@ -231,6 +234,15 @@ class Horizon:
             self.rate = min(
                 1.0, max(supply, LEAST_SUPPLY * left * flows.intake) / self._expected_demand(flows)
             )
+
+    def _build_up_s(self, flows: Flows) -> float:
+        """How long a load that is just coming into doubt has lasted. A mild one is slow to leave a backlog.
+
+        Only what the stock bears out counts, since starved trainers measure too low an intake.
+        """
+        if self._patience.load or flows.demand <= flows.intake:
+            return 0.0
+        return min(self._above_s, flows.stock / (flows.demand - flows.intake))
 
     def _possible_intake(self, now: float, flows: Flows, excessive: bool) -> float:
         possible = flows.intake if excessive else MARGIN * flows.intake
