@@ -185,6 +185,19 @@ def test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_eve
     assert stands_for == pytest.approx(dict.fromkeys(range(steps // together), 400 * together))
 
 
+@pytest.mark.parametrize("place", range(4))
+def test_a_stager_that_can_leave_a_sample_of_each_step_does_not_count_on_the_others(place):
+    shop, counts = Shop(seed=place), [200, 200, 200, 200, 80]
+    for step, count in enumerate(counts):
+        shop.add(0, step, count, 10, width=8)
+    shop.buffer.queue.postpone(now=5, after_s=0.5)
+    shop.buffer.thin_backlog_to(6 * 8, place, stagers=4)
+    stands_for = Counter()
+    for draw in shop.buffer.draw(100):
+        stands_for[draw.span.put.step] += len(draw.span) / draw.chance
+    assert stands_for == pytest.approx(dict(enumerate(counts)))
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_the_one_sample_that_stands_for_a_backlog_is_never_lost_to_a_later_thinning(seed):
     shop = Shop(seed=seed)

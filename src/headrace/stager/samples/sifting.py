@@ -4,8 +4,8 @@ One of them may stand for a thousand, so their number must not be left to luck. 
 number of each stretch of steps, and at least one. Those that already stand for more are likelier to stay, so
 the inverses of the survivors' chances add up to just what the stretch stood for.
 
-If every stager has a part of each step, none of it thinned, and together they can leave a sample of each
-step, they do. Each may then have less than one to leave. So all round by one draw, each shifted by its place,
+If every stager has a part of each step, none of it thinned, and only together can they leave a sample of
+each step, they do. Each then has less than one to leave. So all round by one draw, each shifted by its place,
 and together leave a whole number of that step. It is a power of two, so that they seldom disagree on it.
 """
 
@@ -45,7 +45,7 @@ class BacklogSieves:
         is_spread = len(blocks) >= SPREAD_BLOCKS * len(stretches) and all(
             self._chance(block) == block.put_weight == 1 for block in blocks
         )
-        if not is_spread or len(stretches) > stagers * left:
+        if not is_spread or not left < len(stretches) <= stagers * left:
             stretches, stagers = self._stretches(blocks, left), 1
         for number, stretch in stretches.items():
             if not (own := [block for block in stretch if block.waiting]):  # evicted since the chore began
