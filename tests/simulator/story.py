@@ -85,6 +85,7 @@ def simulate(
     result.fingerprint = world.events, truth.pointer.segment.digest if truth.pointer.segment else 0
     restores = sum(version.decision.restores is not None for version in truth.decided.values())
     result.counts.update(faults=faults.fired.total(), versions=len(truth.decided), restores=restores)
+    result.counts.update(undone=sum(not version.survives for version in truth.decided.values()))
     result.counts.update(terms=truth.pointer.term, seconds=round(world.now), events=world.events)
     missed = sum(version - 1 in truth.missed_on for version in truth.updates)
     result.counts.update(truth.counts, rounds=len(truth.updates), rounds_with_a_miss=missed)

@@ -16,6 +16,7 @@ from headrace.keeper.peers import PeerLinks
 from headrace.ledger import fates
 from headrace.producer.budget import TimeBudget
 from headrace.protocol.log.swap import Swap, SwapAnswered
+from headrace.protocol.recovery import replays
 from headrace.protocol.recovery.donor import SharePhase, SnapshotDonor
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.protocol.replica.replica_events import GradientWritten
@@ -90,6 +91,8 @@ def a_buffer_evicts_when_it_has_room(patch):
 
 @plant("P2", "were trained on", first_seed=12)
 def rolled_back_samples_are_replayed(patch):
+    """Hardly anything is rolled back while lost versions can be made again."""
+    patch.setattr(replays, "MOST_REPLAYS", 0)
     patch.setattr(ReplayBuffer, "forget_used_after", lambda self, *version: None)
 
 

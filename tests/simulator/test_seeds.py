@@ -1,13 +1,16 @@
 import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 
+from headrace.protocol.recovery import replays
 from tests.simulator.scenario import GREY, INT8
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = 500, 10
+EVERY_TRAINER_LOST = range(18, 29)  # in about half of these
 
 # Each found a bug in journal/bugs.md. A seed's sizes and kinds of fault stay the same as the code changes,
 # though the timing of its events does not. So tests/protocol/ has each race as a scripted story as well.
@@ -61,6 +64,24 @@ def test_every_promise_holds_under_grey_faults(seeds):
 @pytest.mark.parametrize("seeds", INT8, ids=["with misses and grey faults", "plain"])
 def test_every_promise_holds_on_an_int8_wire(seeds):
     check_seeds(seeds[:CHUNK], must_see=("used", "versions", "faults"))
+
+
+def test_every_promise_holds_where_lost_versions_are_made_again():
+    begin, offers = replays.Replays.begin, []
+
+    def note(self, statuses):
+        offers.append(begin(self, statuses))
+        return offers[-1]
+
+    with patch.object(replays.Replays, "begin", note):
+        check_seeds(EVERY_TRAINER_LOST, must_see=("used", "versions", "faults"))
+    assert any(offers)
+
+
+def test_every_promise_holds_where_they_cannot_be(monkeypatch):
+    """As if their updates had not fitted in the stagers. Few other seeds have a restore that undoes any."""
+    monkeypatch.setattr(replays, "MOST_REPLAYS", 0)
+    check_seeds(EVERY_TRAINER_LOST, must_see=("used", "versions", "faults", "undone"))
 
 
 @pytest.mark.parametrize("seed", REGRESSIONS, ids=REGRESSIONS.values())
