@@ -6,7 +6,7 @@ from plasma import AHEAD, CELLS, DT, K0, MODES, NU, SUBSTEPS
 
 BATCH = 2  # for each trainer
 SCALE = 3.0  # about the size of both fields
-NOISE = 0.7
+NOISE = 1.2
 
 KX = K0 * torch.fft.fftfreq(CELLS, 1 / CELLS)[:, None]
 KY = K0 * torch.fft.rfftfreq(CELLS, 1 / CELLS)

@@ -49,7 +49,10 @@ def _draw(shape, random, odds):
         case inspect.StructType():
             values = {field.name: draw(field.type) for field in shape.fields}
             # Keepers file an event batch unopened; test_files.py has what a reader makes of a bad one.
-            return shape.cls(**values | ({"rows": pack_rows([])} if "rows" in values else {}))
+            try:
+                return shape.cls(**values | ({"rows": pack_rows([])} if "rows" in values else {}))
+            except ValueError:  # it checks itself, but a sender need not
+                return list(values.values()) if shape.array_like else values
         case inspect.ListType() | inspect.VarTupleType():
             return [draw(shape.item_type) for _ in range(random.randrange(3))]
         case inspect.TupleType():
