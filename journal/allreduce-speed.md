@@ -1,6 +1,6 @@
 # The speed of a round
 
-`python -m benchmarks allreduce`. Unless said, the figures are medians from a shared 32-core machine with a load average
+`python -m benchmarks allreduce --crowded`. [exchange-roofline](exchange-roofline.md) goes on from here. Unless said, the figures are medians from a shared 32-core machine with a load average
 of 17 to 70, where one build took from 295 to 431 ms at 64 MB. [docs/performance.md](../docs/performance.md) has those
 from a quiet one.
 

@@ -166,7 +166,7 @@ def test_a_link_over_one_card_gets_more_connections_only_if_its_threads_limit_it
 
 
 @pytest.mark.parametrize(
-    ("cores", "links", "stripes"), [(1, 1, 1), (4, 1, 3), (12, 1, 8), (12, 4, 2), (256, 9, 1), (256, 46, 1)]
+    ("cores", "links", "stripes"), [(1, 1, 1), (4, 1, 3), (12, 1, 4), (12, 4, 2), (256, 9, 1), (256, 46, 1)]
 )
 def test_a_node_adds_stripes_only_for_cores_that_its_links_leave_idle(monkeypatch, cores, links, stripes):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))

@@ -35,7 +35,7 @@ LOOKS_TO_FAIL = 4  # longer than TCP takes to send a lost packet again
 LOOKS_TO_RETRY = 10
 FAR_SLOWER = 8  # than another card. Up to there a card still adds more than its last frame holds up.
 THREAD_BYTES_S = 0.8e9  # a stripe that is faster than this, and has a queue, may be limited by its threads
-MOST_STRIPES_A_PATH = 8
+MOST_STRIPES_A_PATH = 4
 # Of its cores, a node gives this share to reading stripes. Writers, sums and trainers need the rest.
 READERS_SHARE, MOST_READERS = 2 / 3, 16
 
