@@ -49,16 +49,25 @@ The first changes kept Python's threads. Each figure is the median round of one 
 | With four stripes, which was kept | 174 | 1.11 |
 | Gloo; bare TCP | 67; 69 | 1.57; 1.26 |
 
-Then the threads became native, and all the Python moved to the event loop. On a second machine that took 140 ms with four stripes.
-Eight stripes took 229, and slices of 16 MB with eight took 162, but in those two runs the host withheld cores, so they show little.
+Then the threads became native, and all the Python moved to the event loop. Old and new took turns, on other machines:
 
-| `heavy` on 16 cores, for 25 s, once each | Before | Now |
-|---|---|---|
-| Share of the ceiling; held-out loss | 0.411; 0.35 | 0.537; 0.25 |
-| From the last `step` until the last stager has the mean, ms | 219 | 131 |
-| Until the last trainer's next pass | 368 | 247 |
+| | Before | Now | Target |
+|---|---|---|---|
+| A round, ms; the slowest of all 18 | 205, 209, 207; 217 | **141, 135, 150;** 164 | |
+| Core-seconds a GB | 1.42, 1.40, 1.41 | 1.11, 1.06, 1.12 | |
+| `gloo_ratio`, once (Gloo: 70 ms) | 0.34 | **0.50** | 2 |
+| `tcp_share`, once (TCP: 62 ms) | 0.30 | **0.44** | 0.6 |
+| `gloo_cpu_ratio`, once; with the trainers' time | 0.88 | 0.68; 0.83 | 1 |
+| `heavy` on 16 cores, for 25 s and for 15 s: its share | 0.411, 0.368 | **0.537, 0.521** | |
+| Its held-out loss | 0.35, 0.58 | 0.25, 0.46 | |
+| From the last `step` until the last stager has the mean, ms | 219, 234 | 131, 106 | |
+| Until the last trainer's next pass | 368, 363 | 247, 213 | |
+| `step` at 1 M, once: a version; a stager's processor time, ms | 76.3; 31 | 76.9; 32 | |
 
-Eight nodes that share all 32 cores (`--crowded --mb 64 --trainers 8`) took 166 ms before, and 146 with the first changes. On the second machine, native threads took 111 with one stripe a link, and 216 with up to four while the host withheld cores.
+The ratios before are to the peers that ran beside the new code. Gloo's processor time is that of its fastest setting. With two cores a node, on a busy machine, it needed only 0.72 core-seconds a GB, and we needed 1.2 to 1.9.
+
+Eight nodes that share all 32 cores (`--crowded --mb 64 --trainers 8`) took 166 ms before, and 146 with the first changes. With native threads they took 111 at one stripe a link.
+The only run of that with the default stripes took 216, but the host withheld cores during it, as it did in the one run with eight stripes (229 ms for two nodes).
 
 ## Why lending is safe
 
@@ -81,20 +90,24 @@ Giving that model native threads too raised the stagers' time from 1.33 times th
 
 ## Wrong guesses
 
-- **That passes over memory were the limit.** Taking three of nine away gained 15%, and ten of twelve cores stayed idle. The interpreter's lock was the limit.
+- **That passes over memory were the limit.** Taking three of nine away gained 15%, and ten of twelve cores stayed idle. Taking Python off the threads gained another fifth.
 - **That a thread which blocks outside that lock costs it nothing.** The few lines of Python between two payloads took about 0.4 ms, by difference, where they take 0.02 with warm caches.
 - **That a link had four stripes.** It doubled them only if a queue stood at a look, and a burst can be shorter than the 0.1 s between two. The rate is now taken over the time for which the kernel was busy.
 - **That the outside check covered threads.** Its model was too small for them. One seed in twenty now has 9 MB.
 
 ## What stands in the way
 
-**The event loop.** In a round of 140 ms it computes for 67 to 80, and a node has about three cores busy. It handles 400 events and starts 300 tasks, at about 0.15 ms each, and a stripe waits for it between two frames.
-A profile of it has no large line. Two ways are open, and neither was timed fairly:
+**The cores still wait: a stager has under three of twelve busy.** From its first slice, the trainer has written all at 50 ms, the peer's slices are in at 100, the mean at 132, and it is delivered at 139.
+The event loop computes for 74 to 87 ms of that, with no large line in its profile, and a stripe waits for it between two frames. Two cures were tried, once each, and neither helped:
 
-- Slices of 16 MB for a model that has many for each root would leave a quarter of the events. They would also coarsen what a thin link, a pause and two cards can divide.
-- On crowded cores, starting a task took the loop 0.5 ms, probably since the woken thread took the loop's own core. `SCHED_BATCH` would stop that, but could make a task wait for a trainer's time slice.
+| | ms a round | The loop's ms |
+|---|---|---|
+| As it is | 135 to 150 | 74 to 87 |
+| Slices of 16 MB, for a quarter of the frames and tasks | 142 | 62 |
+| `SCHED_BATCH` for the native threads, since on crowded cores starting a task took the loop 0.5 ms | 143 | 76 |
 
-After that comes the trainer's one thread, which writes its gradient at 8 GB/s. An int8 sum, and any link under TLS, still use Python's threads.
+So frames are not most of the loop's time, and **what the rest is was not traced.** The trainer's 100 announcements and the statuses are the first suspects. Nor was it shown that the loop is what the stripes wait for.
+Behind that stands the trainer's one thread, which writes at 8 GB/s. An int8 sum, and any link under TLS, still use Python's threads.
 
 ## libfabric
 

@@ -1,7 +1,7 @@
 """Work on large buffers that is set up in Python, and done by threads that never run any.
 
 A thread that has just moved megabytes finds the interpreter in none of its core's caches, and holds the lock
-several times as long as the event loop would. With a dozen such threads, the lock was the exchange's limit:
+several times as long as the event loop would. A dozen such threads slowed the exchange by a quarter:
 see journal/exchange-roofline.md. So the loop makes a `Task` and later collects its result, and all the
 Python runs there. Without the native half (_tasks.c), Python's threads do the same work.
 """
