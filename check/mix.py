@@ -19,7 +19,7 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0, "fields": [], "rich": False,
+    "team": 0, "attached": 0, "fields": [], "rich": False, "long_fault": "", "overflows": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -33,6 +33,11 @@ RARE_SETTINGS = [
     ("staging.held_out_mb", 0.1),
     ("staging.unseen_mb", 0.3),
 ]
+# Each seed with faults has one of these among them, in turn. They take too long to be left to the odds.
+LONG_FAULTS = [
+    "all_run_out_of_memory", "rolling_restart", "weights_overflow", "notice", "deadly_put", "keeper_replaced",
+    "all_run_out_of_memory", "ended_with_the_leader", "nodes_gone_for_good", "rank_blows_up", "all_hang",
+]  # fmt: skip
 
 
 def draw_mix(seed: int, changes: Mix) -> Mix:
@@ -165,7 +170,8 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
-        "overflows": False,  # a step hook that the fault `weights_overflow` needs
+        "long_fault": (long_fault := "" if mix["calm"] else LONG_FAULTS[seed % len(LONG_FAULTS)]),
+        "overflows": long_fault == "weights_overflow",  # a step hook that this fault needs
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process
     }

@@ -12,7 +12,7 @@ from check.cluster.attached import AttachedCluster
 from check.cluster.cluster import HEADRACE, Cluster
 from check.cluster.relaunch import rejoin
 from check.cluster.roles import Role
-from check.faults import deck, disks, grey, processes, saves, scripts
+from check.faults import deck, disks, grey, night, processes, saves, scripts
 from check.judge.ledger import LOSSES
 from check.mix import PLACES
 from check.records import Event, now, until
@@ -252,6 +252,14 @@ def strike(c: Cluster, fault: deck.Fault) -> None:
         time.sleep(c.random.uniform(0, 2))
 
 
+def _interpose(c: Cluster, fault: deck.Fault) -> float:
+    """Returns the time that it took. The seed's other faults are drawn as they would be without it."""
+    began, draws = now(), c.random.getstate()
+    strike(c, fault if deck.fits(c, fault) else night.notice)
+    c.random.setstate(draws)
+    return now() - began
+
+
 def _faults(c: Cluster) -> None:
     mix = c.mix
     if not mix["faults"] and not mix["light"]:  # these need a calm spell, which few draws would find
@@ -263,8 +271,11 @@ def _faults(c: Cluster) -> None:
     disks.copy_disk(c)
     fitting = {fault: n for fault, n in odds(mix["faults"]).items() if deck.fits(c, fault)}
     end, resumed = now() + mix["seconds"], not mix["resume"]
+    long_faults = list(odds([mix["long_fault"]])) if mix["long_fault"] and not mix["faults"] else []
     while now() < end:
         strike(c, c.random.choices(list(fitting), list(fitting.values()))[0])
+        if long_faults and now() > end - mix["seconds"] * 2 / 3:
+            end += _interpose(c, long_faults.pop())
         if not resumed and now() > end - mix["seconds"] / 2:
             resumed = True
             resume(c)

@@ -128,7 +128,7 @@ DECKS: dict[str, dict[Fault, float]] = {
     "aimed": {cards.aimed: 20},
     "storm": {storm: 3},
 }
-# These are drawn only if `--faults` names them, so that each seed keeps the faults that it has always had.
+# These are drawn only if `--faults` names them. Otherwise a seed has one of them: see `mix.LONG_FAULTS`.
 ON_REQUEST: dict[str, dict[Fault, float]] = {
     "samples": {samples.rank_blows_up: 1, samples.deadly_put: 1, samples.rolling_restart: 1}
     | {samples.ended_with_the_leader: 1},
