@@ -227,7 +227,7 @@ def _share(ev: Evidence) -> None:
     # The most that an even draw is off: journal/one-check.md
     slack = 1.25 + 0.75 * math.log10(math.ceil(cells))
     fair = fewest - slack <= training["held_out_share"] * math.ceil(cells)
-    fair &= training["held_out_share"] * math.floor(cells) <= len(ours) + hidden + slack
+    fair &= training["held_out_share"] * math.floor(cells) <= len(ours) - len(split) + hidden + slack
     if len({key[:3:2] for key in ev.puts}) > 1500:
         fair &= 0.07 / 0.15 < share / training["held_out_share"] < 2
     ev.check("H5", fair, f"{len(held)} were held out, of the {len(shown)} steps that reached a stager")

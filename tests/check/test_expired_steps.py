@@ -45,3 +45,12 @@ def test_a_stretch_may_begin_anywhere_but_has_just_its_length(first, stop):
     held = set(range(first, stop))
     _, split = held_out._stretches(held, set(range(40)) - held, 4)
     assert bool(split) == (first > 0 and stop - first != 4)
+
+
+def test_stretches_that_are_only_partly_held_out_do_not_make_up_the_share():
+    held = {step for first in range(3, 400, 40) for step in range(first, first + 10) if not step % 4}
+    fates = [[[0, 7, step, "rows"], [[["held_out" if step in held else "used"], [0]]]] for step in range(400)]
+    final = {"closed": True, "export": {"tally": [[1, 1.0]]}, "fates": fates}
+    mix = {"attached": 0, "settings": {"training": {"held_out_steps": 10, "held_out_share": 0.25}}}
+    held_out._share(ev := Evidence(Record(mix, {}, {"final": final})))
+    assert ["only a part" in text for text in ev.found["H5"]] == [True, False]
