@@ -53,11 +53,15 @@ def attach(c: Cluster) -> None:
     new = [AttachedCluster(c, place) for place in free]
     for run in new:
         run.start()
+    left_s = {}
     for run in new:
         run.demand("R1", _shows(run, "live", 90), "no keeper leads after 90 s")
-        run.ask_for_samples()
+        run.record("attaching")
+        deadline = now() + 90
+        run.demand("R1", until(run.has_asked_for_samples, 90, 0.2), "it has not asked for samples in 90 s")
+        left_s[run] = round(deadline - now())
     for run in new:
-        recover(run, "it was attached", 90)
+        recover(run, "it was attached", left_s[run])
         _shows(run, "committed", 20)
         run.record("attached")
 

@@ -32,9 +32,10 @@ class AttachedCluster(Cluster):
         self._watch()
         self._keep_up()
 
-    def ask_for_samples(self) -> None:
-        self.record("attaching")
+    def has_asked_for_samples(self) -> bool:
+        """Call it again and again, as a launcher does: it must first read the other run's ledger."""
         self._attachment.ask_for_samples(Run.open(self.run))
+        return self._attachment.has_asked
 
     def stop(self) -> None:
         self._attachment.close()
