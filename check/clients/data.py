@@ -135,6 +135,11 @@ def weights(step: int, height: int, width: int) -> Array:
     return 1 + (np.arange(len(corners(height, width))).reshape(-1, -(-width // TILE)) + step) % 2
 
 
+def ghosted_tile(step: int, position: ArrayLike) -> int:
+    origin, *sizes = ghosted(step)
+    return corners(*sizes).index(tuple(np.subtract(position, origin).tolist()))
+
+
 def target_steps(step: int, targets: int | None) -> list[int]:
     return [step + AFTER * k for k in range(1, (targets or 1) + 1)]
 
@@ -169,8 +174,7 @@ def verify(
         else:
             got["position"] = np.array(samples.position[i].tolist())
             if is_rich and kind == "ghosted":  # with weights, only its position says which tile it is
-                origin, *sizes = ghosted(step)
-                index = corners(*sizes).index(tuple((got["position"] - origin).tolist()))
+                index = ghosted_tile(step, got["position"])
             due = (
                 _tile(salt, step, index, targets, bool(got["many"]))
                 if kind == "mesh"

@@ -113,6 +113,8 @@ class Training:
                 ):
                     self.wrong(promise, what)
                 found += _rows(kind, s, s.fresh, s["salt"], s.member, s.chance)
+                if kind == "ghosted" and self.mix["rich"]:  # the judge asks which tile each index names
+                    self.record("tiles", samples=_rows(kind, s, s.position))
         if not 0 < len(found) == len(batch) <= self.job["batch"]:
             self.wrong("I5", f"a batch of length {len(batch)} has {len(found)} samples")
         return found

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from check.clients.data import PAIRED, target_steps
+from check.clients.data import PAIRED, ghosted, ghosted_tile, target_steps, weights
 from check.judge.evidence import Evidence, Sample
 from check.records import Event
 
@@ -14,12 +14,39 @@ def judge(ev: Evidence) -> None:
     thinned = [put for put in ev.puts.values() if set(put["dropped"]) == {"keep_rate"}]
     _halves(ev, "kept", [(i, put["n"]) for put in thinned for i in put["kept"]])
     _halves(ev, "used", [(key[4] - put["first"], put["n"]) for key in ev.used if (put := ev.put_of.get(key))])
+    tiles = _weighted_tiles(ev)
     if ev.fates:
         _report(ev)
         begin = min(put["t"] for put in ev.puts.values()) + SETTLING_S
         if ev.mix["calm"] and not ev.mix["light"] and ev.events["settled"]:
             _shares(ev, begin)
             _each_trainers_mix(ev, begin)
+            _heavy_tiles(ev, tiles, begin)
+
+
+def _weighted_tiles(ev: Evidence) -> dict[Sample, int]:
+    """With weights an index does not say which tile it is. It must still name one, and no other that one."""
+    tiles: dict[Sample, int] = {}
+    indices: dict[Sample, int] = {}
+    for *name, index, position in (sample for e in ev.events["tiles"] for sample in e["samples"]):
+        tile = ghosted_tile(name[2], position)
+        known = tiles.setdefault((*name, index), tile), indices.setdefault((*name, tile), index)
+        ev.check("I1", known == (tile, index), "sample {} of {} is tile {}, unlike before", index, name, tile)
+    return tiles
+
+
+def _heavy_tiles(ev: Evidence, tiles: dict[Sample, int], begin: float) -> None:
+    """Within a put, the weights must reach the tiles that they were given for."""
+    heavy, due, variance = 0, 0.0, 0.0
+    for key in tiles.keys() & ev.used.keys():
+        if ev.put_of[key]["t"] > begin:
+            given = weights(key[2], *ghosted(key[2])[1:]).ravel()
+            odds = given[given > 1].sum() / given.sum()
+            heavy, due, variance = heavy + (given[tiles[key]] > 1), due + odds, variance + odds * (1 - odds)
+    if variance:
+        ev.figures["heavy_tiles"] = {"used": int(heavy), "due": round(due)}
+        fair = abs(heavy - due) < SIGMAS * variance**0.5
+        ev.check("D9", fair, f"{heavy} tiles of weight 2 were used, where {due:.0f} were due")
 
 
 def _halves(ev: Evidence, what: str, places: list[tuple[int, int]]) -> None:
@@ -56,7 +83,7 @@ def _report(ev: Evidence) -> None:
 
 
 def _shares(ev: Evidence, begin: float) -> None:
-    weights = ev.mix["settings"].get("drops", {}).get("rank_weights", {})
+    by_rank = ev.mix["settings"].get("drops", {}).get("rank_weights", {})
     chances = {tuple(s[:5]): s[8] for g in ev.applied for s in g["samples"] if s[5]}
     offered: dict[str, float] = defaultdict(float)
     used, count, estimate = Counter[str](), 0, 0.0
@@ -65,14 +92,14 @@ def _shares(ev: Evidence, begin: float) -> None:
             count += 1
             estimate += 1 / chances[key] if key in ev.used else 0
             for group in ("all", str(key[0]), key[3]):
-                offered[group] += weights.get(str(key[0]), 1) * put.get("weight", 1)
+                offered[group] += by_rank.get(str(key[0]), 1) * put.get("weight", 1)
                 used[group] += key in ev.used
     shares = {
         group: round(used[group] / offered[group] / (used["all"] / offered["all"]), 3) for group in used
     }
     ev.figures["bias"] = shares | {"chance": round(estimate / count, 3)}
     fair = all(abs(share - 1) < 0.12 for share in shares.values())
-    ev.check("D9" if weights else "Q5", fair, f"used, relative to the policy, by rank and kind: {shares}")
+    ev.check("D9" if by_rank else "Q5", fair, f"used, relative to the policy, by rank and kind: {shares}")
     ev.check(
         "Q6",
         abs(estimate / count - 1) < 0.1,
