@@ -37,6 +37,7 @@ RARE_SETTINGS = [
 LONG_FAULTS = [
     "all_run_out_of_memory", "rolling_restart", "weights_overflow", "notice", "deadly_put", "keeper_replaced",
     "all_run_out_of_memory", "ended_with_the_leader", "nodes_gone_for_good", "rank_blows_up", "all_hang",
+    "forget", "forget_and_retrain",
 ]  # fmt: skip
 
 

@@ -154,7 +154,7 @@ class Cluster:
         self._keep_up()
 
     def _keep_up(self) -> None:
-        for work in (self._supervise, self._gauge):
+        for work in (self._supervise, self._gauge, self._gauge_rings):
             threading.Thread(target=work, daemon=True).start()
 
     def stop(self) -> None:
@@ -259,6 +259,19 @@ class Cluster:
                     self.expect("Q1", False, f"{role.life}, which holds samples, wrote to {path}")
             self._notice_saves()
             time.sleep(0.5)
+
+    def _gauge_rings(self) -> None:
+        """Often, since a ring is dropped at the moment when its node's memory is full."""
+        owners: dict[int, str] = {}
+        while self.running and self.mix["members"]:
+            for rank in self.ranks:
+                if (life := rank.life) not in owners.values():
+                    owners |= dict.fromkeys(gauges.read_rings(rank), life)
+            for feeder in self.feeders:
+                if rings := gauges.read_rings(feeder):
+                    lives = [owners[inode] for inode in rings if inode in owners]
+                    self.record("rings", node=feeder.node, of=lives, nbytes=sum(rings.values()))
+            time.sleep(0.05)
 
     def _notice_saves(self) -> None:
         with self.lock:

@@ -21,6 +21,17 @@ def read_gauges(roles: list[Role]) -> dict[str, tuple[int, int]]:
     return gauges
 
 
+def read_rings(role: Role) -> dict[int, int]:
+    """The bytes of memory in each ring that it has open, by inode. Rings that are emptied are left out."""
+    rings = {}
+    with contextlib.suppress(OSError):
+        for fd in os.scandir(f"/proc/{process.pid}/fd") if (process := role.process) else ():
+            with contextlib.suppress(OSError):
+                if os.readlink(fd).startswith("/memfd:headrace-ring") and (stat := fd.stat()).st_blocks:
+                    rings[stat.st_ino] = stat.st_blocks * 512
+    return rings
+
+
 def written_elsewhere(role: Role, root: Path) -> list[str]:
     """The files that it has open for writing, and that `samples_on_disk` would not search."""
     harmless = (str(root), "/dev/", "/memfd:", "/proc/")

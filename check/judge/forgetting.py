@@ -1,8 +1,12 @@
 """Steps that the user has forgotten are in no later gradient or score. reasons.py judges the drops."""
 
+from collections import defaultdict
+
 from check.clients.data import PAIRED, target_steps
-from check.judge.evidence import Evidence, Sample, samples_of
+from check.judge.evidence import NEVER, Evidence, Sample, samples_of
 from check.records import Event
+
+ON_RECORD_S = 5  # within which the ledger has what was trained on
 
 
 def names(ev: Evidence, order: Event, key: Sample) -> bool:
@@ -12,8 +16,28 @@ def names(ev: Evidence, order: Event, key: Sample) -> bool:
     return is_members and any(order["first"] <= step <= order["last"] for step in steps)
 
 
-def may_be_forgotten(ev: Evidence, key: Sample) -> bool:
-    return any(names(ev, order, key) for order in ev.events["forgetting"])
+def lives_at_stake(ev: Evidence, order: Event) -> set[Sample]:
+    """Those that had begun by the command's end and by its last step, less each repeat that it must spare."""
+    answers = (e["t"] for e in ev.events["kept"] + ev.events["wrong"] if e["promise"] == "Q20")
+    ended_at = min((t for t in answers if t > order["t"]), default=NEVER)
+    puts = [put for put in ev.events["putting"] if put["t"] < ended_at]
+    begun = {put["salt"] for put in puts if put["step"] <= order["last"]}
+    life_of = {put["salt"]: (put["rank"], put["inc"]) for put in ev.events["put"]}
+    trained = defaultdict(list)
+    for g in (g for g in ev.applied if g["t"] < order["t"] - ON_RECORD_S):
+        for key in samples_of(g):
+            trained[key[:2]].append(key[2])
+    latest = {ev.rank_of[put["by"]]: put["salt"] for put in puts}
+    last_lives = {life_of[salt] for salt in life_of.keys() & latest.values()}
+    repeats = {
+        life
+        for life in last_lives & trained.keys()
+        for earlier in trained.keys() - {life}
+        if earlier[0] == life[0]
+        and min(trained[earlier]) <= order["last"]
+        and max(trained[earlier]) >= max(order["first"], min(trained[life]))
+    }
+    return {life_of[salt] for salt in life_of.keys() & begun} - (set() if order["current"] else repeats)
 
 
 def judge(ev: Evidence) -> None:

@@ -7,7 +7,7 @@ from functools import cached_property
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
-from check.judge.forgetting import may_be_forgotten
+from check.judge.forgetting import lives_at_stake, names
 from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.judge.spanning import OF_PIECES
@@ -16,6 +16,8 @@ from check.records import Event
 FATAL_DEATHS, FATAL_PUT_DEATHS = 3, 5
 UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
 NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
+FEEDERS_MB, FULL = 64, 0.9  # of `memory_mb`, the rings have the rest. They grow between two readings.
+READ_WITHIN_S = 0.5
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
 
 
@@ -98,6 +100,20 @@ class Causes:
         last = {e["by"]: (e["by"], e["inc"], e["step"]) for e in self.ev.events["put"]}
         finished = {e["by"] for e in self.ev.of("rank", "closed")}
         return {last[life] for life in last.keys() - finished}
+
+    @cached_property
+    def forgets(self) -> list[tuple[Event, set[Sample]]]:
+        return [(order, lives_at_stake(self.ev, order)) for order in self.ev.events["forgetting"]]
+
+    @cached_property
+    def left_in_full_memory(self) -> set[str]:
+        """The ranks whose feeder still had their ring after their exit, while its rings filled memory."""
+        ev = self.ev
+        memory_mb = ev.mix["settings"]["simulation"]["memory_mb"]
+        full_bytes = FULL * (memory_mb - max(FEEDERS_MB, memory_mb / 8)) * 2**20
+        left_at = {e["life"]: e["t"] for e in ev.events["exit"]}
+        full = (e for e in ev.events["rings"] if e["nbytes"] >= full_bytes)
+        return {life for e in full for life in e["of"] if e["t"] > left_at.get(life, NEVER) - READ_WITHIN_S}
 
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
@@ -194,8 +210,13 @@ class Causes:
                 return self._was_shedding(put) or self._was_upset(put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return self._was_upset(put)
+            case "ring_full" if put:  # which its receipt calls kept
+                return put["by"] in self.left_in_full_memory
             case "forgotten":
-                return may_be_forgotten(self.ev, key)
+                return any(
+                    names(self.ev, order, key) and (key[:2] in lives or not put)
+                    for order, lives in self.forgets
+                )
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
             case "fatal_put":  # only this kind's samples get trainers killed: see faults/samples.py

@@ -58,9 +58,8 @@ def evidence(events, attached=0, open_from=()):
     lives |= {"rank-0.1": rank(0, 100), "rank-1.1": rank(1, 130)}
     fates = [[[number, 7, 0, "rows"], [[["used"], [0]]]] for number in (0, 1)]
     final = {"closed": True, "export": {"tally": [[0, 1.0]]}, "fates": fates, "endings": []}
-    return Evidence(
-        Record({"attached": attached, "place": ""}, lives, {"final": final | {"open": open_from}})
-    )
+    mix = {"attached": attached, "place": "", "settings": {"simulation": {"memory_mb": 256}}}
+    return Evidence(Record(mix, lives, {"final": final | {"open": open_from}}))
 
 
 def is_accepted(events, reason, process=None):
@@ -152,3 +151,21 @@ def test_an_open_range_needs_something_that_kept_records_on_their_node(events, a
 def test_a_feeders_death_explains_no_range_that_begins_long_after_it(from_step, accepted):
     open_ranges.judge(ev := evidence(away(80, "feeder-0", 5), open_from=[[0, 7, from_step]]))
     assert (not ev.found) == accepted
+
+
+def rings(t, megabytes, of="rank-0.1"):
+    return [{"e": "rings", "t": t, "node": "s0", "of": [of], "nbytes": megabytes << 20}]
+
+
+@pytest.mark.parametrize(
+    ("events", "accepted"),
+    [
+        (paused(60, "stager-0", 70), False),
+        (paused(60, "stager-0", 70) + rings(115, 160), False),
+        (rings(105, 192), False),  # a running rank's own receipt would have said so
+        (rings(115, 192, of="rank-1.1"), False),
+        (rings(115, 192), True),
+    ],
+)
+def test_a_ring_that_a_rank_has_left_is_dropped_only_from_memory_at_its_limit(events, accepted):
+    assert is_accepted(events, "ring_full") == accepted
