@@ -34,7 +34,7 @@ from headrace.core.messages.assignment import (
     VoteTerms,
 )
 from headrace.core.messages.catch_up import Snapshot
-from headrace.core.messages.rows import RowSummary
+from headrace.core.messages.rows import RowOffer
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.core.stored.records import Phase
 from headrace.keeper.flow.admission import Admission
@@ -53,7 +53,7 @@ MAX_BACKLOG_BYTES = 1 << 20
 
 
 class Apportioning:
-    """How samples are to be shared out. In a large grid that stands for several assignments."""
+    """How samples are to be shared out. With many stagers, that stands for several assignments."""
 
     def __init__(self, membership: Membership, rounds: Coordinator) -> None:
         self._membership, self._rounds, self._pairing = membership, rounds, Handovers()
@@ -112,9 +112,9 @@ class Broadcaster(Receiver):
         self._relay_on: dict[Link, int] = {}
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the heartbeat of the last assignment that each was sent
-        self._summaries: dict[Link, RowSummary | None] = {}  # the last that came on each
+        self._offers: dict[Link, RowOffer | None] = {}  # the last that came on each
         self._sharing = Apportioning(membership, rounds)
-        self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in a large grid's calm stand
+        self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in calm stand
         self._chosen_in = (0, 0)  # for this epoch and heartbeat
         self._layout = -1, Raw()
         self._serial = 0
@@ -126,10 +126,11 @@ class Broadcaster(Receiver):
         if isinstance(message, GroupReport):
             self.relays.hear(self._relay_on[link], message.statuses)
             if self._tracer.trace:
-                for status in message.statuses:
-                    self._tracer.recorder.note_status(status.stager, status.number)
+                numbers = {status.stager: status.number for status in message.statuses}
+                for stager, number in (numbers | (message.row.numbers if message.row else {})).items():
+                    self._tracer.recorder.note_status(stager, number)
             if row := message.row:
-                row.summary = self._summaries[link] = row.summary or self._summaries.get(link)
+                row.offer = self._offers[link] = row.offer or self._offers.get(link)
             self._on_statuses(message)
             for each in message.event_batches:
                 self._take_batches(each)
@@ -158,7 +159,7 @@ class Broadcaster(Receiver):
         if relay := self._relay_on.pop(link, None):
             del self.links[relay]
             self.relays.forget(relay)
-        for table in (self._epochs, self._told, self._summaries):
+        for table in (self._epochs, self._told, self._offers):
             table.pop(link, None)
 
     def close(self) -> None:
@@ -208,7 +209,7 @@ class Broadcaster(Receiver):
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s)
-        packs_rows = membership.is_large and commit_log.log_state.phase is Phase.RUNNING
+        packs_rows = commit_log.log_state.phase is Phase.RUNNING
         has_replica = not rounds.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
@@ -222,9 +223,11 @@ class Broadcaster(Receiver):
         )
         book = commit_log.log_state.forgetting
         self._dismiss(self.links.keys() - membership.seen.keys())
-        if self._chosen_in != (rounds.layout.epoch, membership.heartbeat) or not membership.is_large:
+        if self._chosen_in != (rounds.layout.epoch, membership.heartbeat):
             self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
         told, self._told_first, self._last = self._told_first, {}, []
+        accounts, seen, durable = commit_log.log_state.accounts, membership.seen, published.event_batches
+        closes_in_s = rounds.round.closes_in_s(now)
         for g, group in enumerate(rounds.layout.groups):
             members = [member.id for member in group]
             chosen = self._chosen.get(g)
@@ -250,26 +253,22 @@ class Broadcaster(Receiver):
                 trace=self._tracer.trace,
                 pulse_s=pulse_s,
                 packs_rows=packs_rows,
-                durable={member: published.event_batches.get(member, 0) for member in members},
+                durable={member: durable.get(member, 0) for member in members},
                 round=RoundOrders(
                     suspected=suspected,
                     relieved=relieved,
                     steps_down=steps_down,
-                    returning=tuple(filter(returning.__contains__, members)),
+                    returning=tuple(filter(returning.__contains__, members)) if returning else (),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
-                    closes_in_s=rounds.round.closes_in_s(now),
+                    closes_in_s=closes_in_s,
                     batch_s=rounds.times.batch_s,
                     like_s=rounds.times.like_s,
                     sample_bytes=rounds.times.sample_bytes,
                     compute_s=rounds.round.compute_s,
-                    used=[
-                        partial
-                        for member in members
-                        for partial in commit_log.log_state.accounts[member].used
-                    ],
+                    used=[partial for member in members for partial in accounts[member].used],
                     verdicts=self._verdicts(own),
-                    heard={m: membership.seen[m].lease_from for m in members},
+                    heard={m: seen[m].lease_from for m in members},
                 ),
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,
