@@ -18,6 +18,14 @@ def lose_trainers(run: Run) -> int:
     return run.version
 
 
+def start_anew(run: Run) -> TrainingLoop:
+    """Until the new process is up, `run.loop` gives the dead one's."""
+    dead = run.loop("trainer-0")
+    run.start("trainer-0")
+    run.until("it has started", lambda: run.loop("trainer-0") is not dead)
+    return run.loop("trainer-0")
+
+
 def goes_on_with_nothing_undone(run: Run) -> None:
     run.train(5, within_s=20)
     assert run.restores == []
@@ -81,21 +89,27 @@ def test_a_blow_in_the_middle_of_it_undoes_nothing(blow):
     with story(homes=(0, 1)) as run:
         run.wait(2.5)
         run.kill("trainer-0", "trainer-1")
-        run.start("trainer-0")
-        run.loop("trainer-0").update_s = 0.2
+        start_anew(run).update_s = 0.2
         run.next(Update, lambda update: update.decision.version == 3, to="trainer-0")
         run.wait(1)
+        assert run.loop("trainer-0").driver.version < (version := run.version)
         run.restart(run.leader if blow == "leader" else blow)
+        run.until("the replay is over", lambda: run.version > version, within_s=20)
+        run.loop("trainer-0").update_s = 0.0
         goes_on_with_nothing_undone(run)
 
 
-def test_a_slow_one_is_waited_for_though_its_updates_come_a_few_at_a_time():
+@pytest.mark.parametrize(("load_s", "update_s"), [(4.0, 0.3), (12.0, 0.3), (0.0, 6.0)])
+def test_a_slow_one_is_waited_for_though_its_updates_come_a_few_at_a_time(load_s, update_s):
     with patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4), story(homes=(0,)) as run:
         run.train(20)
-        lose_trainers(run)
-        run.loop("trainer-0").update_s, run.loop("trainer-0").load_s = 0.3, 4.0
-        run.wait(15)
-        run.loop("trainer-0").update_s = 0.0
+        run.wait(2.5)
+        run.kill("trainer-0")
+        loop, version = start_anew(run), run.version
+        loop.update_s, loop.load_s = update_s, load_s
+        run.wait(load_s + 11)
+        assert 0 < loop.driver.version < version and run.committed == 0
+        loop.update_s = 0.0
         goes_on_with_nothing_undone(run)
 
 
@@ -104,8 +118,7 @@ def test_one_that_gets_other_bits_gives_way_to_a_restore(homes):
     with story(homes=homes) as run:
         run.wait(2.5)
         run.kill(*(post.name for post in run.site.of("trainer")))
-        run.start("trainer-0")
-        run.loop("trainer-0").update_s = 0.01
+        start_anew(run).update_s = 0.01
         run.until("it has made version 4", lambda: run.loop("trainer-0").driver.version == 4)
         run.loop("trainer-0").replica.bias = 1.0
         run.until("the run is restored", lambda: run.restores, within_s=20)
