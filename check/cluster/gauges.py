@@ -22,12 +22,13 @@ def read_gauges(roles: list[Role]) -> dict[str, tuple[int, int]]:
 
 
 def read_rings(role: Role) -> dict[int, int]:
-    """The bytes of memory in each ring that it has open, by inode. Rings that are emptied are left out."""
+    """The bytes of memory in each ring that it has open, by inode."""
     rings = {}
     with contextlib.suppress(OSError):
         for fd in os.scandir(f"/proc/{process.pid}/fd") if (process := role.process) else ():
             with contextlib.suppress(OSError):
-                if os.readlink(fd).startswith("/memfd:headrace-ring") and (stat := fd.stat()).st_blocks:
+                if os.readlink(fd).startswith("/memfd:headrace-ring"):
+                    stat = fd.stat()
                     rings[stat.st_ino] = stat.st_blocks * 512
     return rings
 

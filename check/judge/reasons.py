@@ -3,6 +3,7 @@
 from bisect import bisect
 from collections import Counter
 from functools import cached_property
+from operator import itemgetter
 
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
@@ -18,6 +19,7 @@ UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for 
 NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
 FEEDERS_MB, FULL = 64, 0.9  # of `memory_mb`, the rings have the rest. They grow between two readings.
 READ_WITHIN_S = 0.5
+HEARD_S = 2  # within which a feeder has the keep rate that `status` shows
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
 
 
@@ -57,7 +59,6 @@ class Causes:
             self.blows.remove(
                 min((each for each in own if each.began >= e["t"]), key=lambda each: each.began)
             )
-        self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key
             for c, g in ev.gradients.items()
@@ -181,8 +182,13 @@ class Causes:
         return any(began - AFTERMATH_S < put["t"] < end + AFTERMATH_S for began, end in self._upsets[node])
 
     def _was_shedding(self, put: Event) -> bool:
-        times = self.shedding_at
-        return bisect(times, put["t"] - AFTERMATH_S) < bisect(times, put["t"] + AFTERMATH_S)
+        """By a reading near the put; or by either of the two that it lies between, however far apart."""
+        readings, t = self.ev.events["status"], put["t"]
+        first, before, after, last = (
+            bisect(readings, t + by, key=itemgetter("t")) for by in (-AFTERMATH_S, -HEARD_S, 0, AFTERMATH_S)
+        )
+        near = readings[max(0, min(first, before - 1)) : max(last, after + 1)]
+        return any(e["live"] and e["keep_rate"] < 1 for e in near)
 
     def _lacked_a_target(self, put: Event, reason: str) -> bool:
         later, cramped = self.ev.targets_of(put), put["rank"] in self.cramped

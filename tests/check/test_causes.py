@@ -38,8 +38,12 @@ def closed(t, stop):
     return [{"e": "ending", "t": t, "stop": stop}, {"e": "closed", "t": t + 2}, *exited(t + 3, "feeder-0", 0)]
 
 
+def reading(t, keep_rate=1.0):
+    return [{"e": "status", "t": t, "live": True, "keep_rate": keep_rate}]
+
+
 def shedding(t):
-    return [{"e": "status", "t": t, "live": True, "keep_rate": 0.5}]
+    return reading(t - 1) + reading(t, 0.5) + reading(t + 1)
 
 
 def update(t):
@@ -169,3 +173,16 @@ def rings(t, megabytes, of="rank-0.1"):
 )
 def test_a_ring_that_a_rank_has_left_is_dropped_only_from_memory_at_its_limit(events, accepted):
     assert is_accepted(events, "ring_full") == accepted
+
+
+@pytest.mark.parametrize(
+    ("events", "accepted"),
+    [
+        (reading(85, 0.5) + reading(101), True),
+        (reading(85, 0.5) + reading(97) + reading(101), False),
+        (reading(99) + reading(115, 0.5), True),
+        (reading(99) + reading(101) + reading(115, 0.5), False),
+    ],
+)
+def test_a_keep_rate_stands_until_the_next_reading(events, accepted):
+    assert is_accepted(events, "keep_rate") == accepted
