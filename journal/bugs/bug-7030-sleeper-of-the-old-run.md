@@ -39,3 +39,5 @@ The first note was a JSON list, which `seal_json` does not take, so it was never
 A trainer of a lost run that meets a new stager still gets an error in its loop, but now stops the run too.
 
 **Tests.** `tests/protocol/test_witnesses.py` and `tests/storage/test_closed_runs.py`.
+
+**Later.** [Bounded waits](../bounded-waits.md) takes up what was left here.

@@ -16,3 +16,5 @@ looks exactly like one whose keepers have crashed and will be started again, for
 **Test.** `test_a_feeder_with_no_disk_in_common_that_is_frozen_while_the_run_closes_ends_by_itself` in `tests/system/test_missed_end.py`.
 
 **A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#disks-machines-and-the-end-of-a-run), and its script is gone.
+
+**Later.** [Bounded waits](../bounded-waits.md) takes up what was left here.

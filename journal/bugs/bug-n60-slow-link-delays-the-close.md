@@ -15,3 +15,5 @@ The run then closed in 2.6 s, and that trainer had the final version 37 s later.
 **Cost.** If that keeper dies after the close, the others have gone, and the trainer raises. A launcher still waits for that trainer, as for any other. A reader that stands still keeps its keeper for 15 s.
 
 **Tests.** `test_a_slow_link_holds_up_only_its_own_trainer` in `tests/protocol/test_last_checkpoint.py`, and `test_a_drain_waits_for_no_trainer_behind_a_slow_link...` in `tests/protocol/test_broken_links.py`.
+
+**Later.** [Bounded waits](../bounded-waits.md) takes up what was left here.

@@ -31,3 +31,5 @@ The close at its start must not count, or a keeper that came first for a resume 
 **Test.** `test_a_keeper_ends_once_the_disks_show...` in `tests/ledger/test_old_disks.py`. With real processes and a cut, the keeper now exited, where it had waited.
 
 **Wrong guess.** That the known script showed this. Its keeper was only paused, found the news on its links, and would have exited after the script's 10 s. It now restarts the keeper.
+
+**Later.** [Bounded waits](../bounded-waits.md) takes up what was left here.

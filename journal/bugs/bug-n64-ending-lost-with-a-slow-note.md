@@ -13,3 +13,5 @@
 **Cost.** If no feeder ever follows on that node, a file of a few lines stays in `/dev/shm`. A successor with another `/dev/shm`, as in a new container, does not find it.
 
 **Test.** `test_an_ending_outlives_a_feeder_whose_run_directory_hangs` in `tests/producer/test_ending_with_no_feeder.py`.
+
+**Later.** [Bounded waits](../bounded-waits.md) takes up what was left here.

@@ -10,8 +10,8 @@ import pytest
 
 import headrace
 from headrace.client.close_detector import last_close
-from headrace.client.exits import EXITS_FILE, JOINED_VARIABLE, Exits, try_to_write
-from headrace.core.settings.run import Run
+from headrace.client.exits import EXITS_FILE, Exits, try_to_write
+from headrace.core.settings.run import JOINED_VARIABLE, Run
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage import snapshot
 from tests.stored.test_runs import unpack

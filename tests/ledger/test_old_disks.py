@@ -208,6 +208,22 @@ def test_a_keeper_ends_once_the_disks_show_that_the_others_closed_and_left_witho
         assert len(looks) == bool(but)
 
 
+@pytest.mark.parametrize("resume", [None, "an earlier close", "this close"])
+def test_a_keeper_that_was_down_at_the_close_waits_only_a_while_unless_it_is_to_resume(run, resume):
+    looks = []
+    world = SimpleNamespace(
+        in_thread=lambda work, done: done(work()), after=lambda _, look: looks.append(look)
+    )
+    close = closed_on(run, 0, 1).pointer().close
+    number = resume and close - (resume != "this close")
+    keeper = SimpleNamespace(pointer=CommitPointer())
+    service._exit_after_a_missed_close(run, 2, world, keeper, last_close(run), number)
+    for _ in range(int(service.FIRST_READER_S) - 1):
+        looks.pop()()
+    with nullcontext() if resume == "this close" else pytest.raises(SystemExit, match=str(INCOMPLETE)):
+        looks.pop()()
+
+
 @pytest.mark.parametrize(("in_sight", "is_doubted"), [((0, 2), True), ((0, 1, 2), False)])
 def test_a_volume_that_went_back_to_a_snapshot_is_no_witness(run, monkeypatch, in_sight, is_doubted):
     closed_on(run, *in_sight)

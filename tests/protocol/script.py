@@ -330,12 +330,14 @@ def story(
     has_trained: bool = True,
     replays: bool = True,
     staging: dict[str, float] | None = None,
+    settings: dict[str, Any] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
 
     Without `has_trained`, the run has only just been started. Without `replays`, it is restored when every
-    trainer has died, as it is if the updates since its last commit did not fit in the stagers.
+    trainer has died, as it is if the updates since its last commit did not fit in the stagers. `settings` has
+    whole sections, in place of the usual ones.
     """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
@@ -350,6 +352,7 @@ def story(
             **waits or {},
         ),
     )
+    config = msgspec.structs.replace(config, **settings or {})
     scenario = Scenario(config, homes=homes, stagers=stagers or max(homes) + 1, **USUAL | sizes)
     world, swap = World(seed=0, trace=True), Store.swap
     run = Run(Site(world, scenario))

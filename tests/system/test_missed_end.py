@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from contextlib import ExitStack
 
 import pytest
 
@@ -99,6 +100,35 @@ def test_a_stager_with_no_disk_in_common_that_is_frozen_while_the_run_closes_end
                 assert stager.wait(PATIENCE_S) == 0
             finally:
                 stager.kill()
+
+
+def test_a_trainer_with_no_disk_in_common_whose_stager_missed_the_close_ends_with_the_final_version(tmp_path):
+    (far := tmp_path / "far").mkdir(0o700)
+    rank = simulation(then=awaiting(tmp_path / "go"))
+    train = after_loop(training(), "print('holds', trainer.version)")
+    settings = QUICK | {"training": {"replay_share": 0.0, "checkpoint_every_s": 0.2}}
+    env = os.environ | ENV | {"HEADRACE_RUN": str(far), "HEADRACE_NODE": "far"}
+    with ExitStack() as exits:
+        run = exits.enter_context(
+            headrace.LocalRun(tmp_path / "run", simulation=rank, stagers=0, settings=settings)
+        )
+        for name in ("run.toml", "secret"):
+            shutil.copy(run.directory / name, far)
+        stager = subprocess.Popen([*HEADRACE, "stager", far, "--host", "127.0.0.1"], env=env)
+        trainer = subprocess.Popen(train, env=env, stdout=subprocess.PIPE, text=True)
+        for process in stager, trainer:
+            exits.enter_context(process)
+            exits.callback(process.kill)
+        until(lambda: (seen := run.status()).get("live") and seen["samples"]["used"] == SAMPLES)
+        final = until(
+            lambda: (seen := run.status()).get("live") and seen["committed"] == seen["version"] and seen
+        )
+        stager.send_signal(signal.SIGSTOP)
+        (tmp_path / "go").touch()
+        until(lambda: "Staying for far" in run.log_tail("keeper-0"))
+        stager.send_signal(signal.SIGCONT)
+        assert trainer.communicate(timeout=PATIENCE_S)[0].endswith(f"holds {final['committed']}\n")
+        assert (trainer.returncode, stager.wait(PATIENCE_S)) == (0, 0)
 
 
 def test_a_role_started_on_a_closed_run_says_so_and_waits_for_the_resume(tmp_path):

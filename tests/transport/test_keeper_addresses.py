@@ -4,9 +4,10 @@ from contextlib import ExitStack, closing
 from itertools import permutations
 
 import pytest
+from msgspec import msgpack
 
 from headrace.core.messages import Ask, Heartbeat, Knock, Unavailable
-from headrace.core.messages.keepers import Replacement
+from headrace.core.messages.keepers import MOST_REPLACEMENTS, KeepersReplaced, Replacement
 from headrace.core.settings.config import Config, RunSettings
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer
@@ -21,6 +22,26 @@ A, B, C, D, E, F = (f"{name}.invalid:7400" for name in "abcdef")
 def run_in(directory, keepers=(A, B, C), id=1):
     directory.mkdir(exist_ok=True)
     return Run(directory, Config(RunSettings(keepers, id=id)), RUN.secret)
+
+
+@pytest.mark.parametrize(
+    "nonsense",
+    [(3, A, D), (1 << 62, A, D), (0, A, A), (0, B, D), (0, A, C), (0, A, ""), (0, "", D), (0, A, "a b:1")],
+)
+def test_senseless_news_is_neither_believed_nor_passed_on(tmp_path, nonsense):
+    addresses = KeeperAddresses(run_in(tmp_path))
+    assert not addresses.learn([Replacement(1, *nonsense)])
+    assert (addresses.current, addresses.replacements) == ((A, B, C), [])
+
+
+def test_a_flood_of_news_is_bounded_and_still_fits_a_message_and_a_note(tmp_path):
+    addresses = KeeperAddresses(run := run_in(tmp_path))
+    for first in range(0, 3000, 200):
+        addresses.learn(Replacement(n, 0, A, f"{'h' * 200}{n}:7400") for n in range(first, first + 200))
+    assert len(addresses.replacements) == MOST_REPLACEMENTS
+    news = KeepersReplaced(addresses.replacements)
+    assert msgpack.decode(msgpack.encode(news), type=KeepersReplaced) == news
+    assert addresses.write_note() and KeeperAddresses(run).replacements == addresses.replacements
 
 
 def test_any_order_of_news_gives_the_same_addresses_and_the_later_of_two_rivals_wins(tmp_path):

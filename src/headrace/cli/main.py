@@ -74,10 +74,22 @@ def options(
 def init(
     run_dir: RunDir,
     keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="1, 3 or 5 addresses.")] = "127.0.0.1:7400",
+    anew: Annotated[
+        bool, Option("--anew", help="Begin a new run from an old one's run.toml and secret, copied there.")
+    ] = False,
 ) -> None:
     """Write run.toml, with every setting explained, the run's secret, and a batch script for Slurm."""
     from headrace.launch.rundir import claim_directory, create_run
 
+    if anew:
+        from headrace.launch.move import found_anew
+
+        if keepers != "127.0.0.1:7400":
+            raise HeadraceError("--anew keeps the keepers of run.toml: leave --keepers out, and edit that.")
+        run = Run.open(run_dir)
+        with claim_directory(run_dir):
+            found_anew(run)
+        return print(f"Drew a new founding in {run_dir / 'run.toml'}. Every machine needs that copy.")
     with claim_directory(run_dir):
         if (run_dir / "run.toml").exists():
             raise HeadraceError(f"{run_dir / 'run.toml'} exists already: edit it, or choose another path.")

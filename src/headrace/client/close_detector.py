@@ -5,7 +5,7 @@ ask. If it can see a keeper's directory, it reads the answer there. A close from
 not count, since that run may be about to be resumed, and processes may start in any order.
 
 A stager that sees no such directory keeps a link to a keeper, which leaves a Farewell there as it exits. With
-neither, the process goes on waiting and logs why.
+neither, the process logs why it waits, and gives up in the end (patience.py).
 """
 
 import contextlib
@@ -13,6 +13,7 @@ import logging
 import os
 from collections.abc import Callable, Sequence
 
+from headrace.client.patience import LOOK_EVERY_S, Patience
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host, Link, Receiver
@@ -24,7 +25,7 @@ from headrace.transport.keepers import ask
 
 log = logging.getLogger(__name__)
 
-LOOK_EVERY_S, REPLY_S = 1.0, 0.5
+REPLY_S = 0.5
 FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
 
 
@@ -93,11 +94,12 @@ class CloseDetector:
     def __init__(self, run: Run, waiting_for: str = "", has_seen_it_open: bool = False) -> None:
         """`waiting_for` names what is missing, if not the keepers."""
         self._run, self._earlier_close = run, None if has_seen_it_open else last_close(run)
-        self._waiting_for = waiting_for or f"a keeper in charge, at {', '.join(run.config.run.keepers)}"
+        self.patience = Patience(run, waiting_for)
         self._looks = 0
 
     def heard(self) -> None:
         self._looks = 0
+        self.patience.look(is_in_vain=False)
 
     def missed_the_end(self, was_told: bool = False) -> bool:
         """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard.
@@ -111,6 +113,7 @@ class CloseDetector:
             log.warning("The run closed while this process was out of touch")
             return True
         self._looks += 1
+        self.patience.look(is_in_vain=True)
         if self._looks % LOOKS_BETWEEN_COMPLAINTS == FIRST_COMPLAINT:
             advice = (
                 f"The run had closed already: start its keepers with --resume {close_number(self._run)}, "
@@ -118,7 +121,7 @@ class CloseDetector:
                 if close
                 else "Start it, or end this process if `headrace status` beside a keeper says closed."
             )
-            log.warning("Still waiting for %s. %s", self._waiting_for, advice)
+            log.warning("Still waiting for %s. %s", self.patience.waiting_for, advice)
         return False
 
     def watch(
@@ -127,10 +130,12 @@ class CloseDetector:
         in_touch: Callable[[], bool],
         on_closed: Callable[[], None],
         was_told: Callable[[], bool] | None = None,
+        is_needed: Callable[[], bool] = lambda: False,
     ) -> None:
         """Check on a timer, for a process with an event loop, and call `on_closed` if the run has closed.
 
-        `was_told` is for a feeder, whose parent in the relay tree leaves it a Farewell.
+        `was_told` is for a feeder, whose parent in the relay tree leaves it a Farewell. The process exits
+        once its patience is over, which does not begin to run out while it `is_needed`.
         """
         keepers = self._run.config.run.keepers
         sees_any = any(os.path.exists(self._run.keeper_directory(n)) for n in range(len(keepers)))
@@ -144,6 +149,10 @@ class CloseDetector:
                 self.heard()
             elif self.missed_the_end(was_told() if was_told else farewell.was_told):
                 return on_closed()
+            elif is_needed():
+                self.patience.look(is_in_vain=False)
+            elif self.patience.is_over:
+                self.patience.exit()
             host.after(LOOK_EVERY_S, look)
 
         host.after(LOOK_EVERY_S, look)

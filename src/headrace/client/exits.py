@@ -15,6 +15,7 @@ and then looks for a launcher, which writes its record and then looks for the ma
 
 import contextlib
 import os
+import signal
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -28,12 +29,12 @@ from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
 from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
-from headrace.core.settings.run import Run, are_locks_seen, is_held
+from headrace.core.settings.run import JOINED_VARIABLE, Run, are_locks_seen, is_held
 from headrace.core.stored.migrations import former_launch_marks
 from headrace.core.stored.records import FileRef
 
 EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
-JOINED_VARIABLE = "HEADRACE_JOINED_FILE"
+STACKS_SIGNAL = signal.SIGRTMIN + 5  # at which a launcher's trainer prints where each of its threads stands
 PULSES = 20  # how often a trainer touches that file in `hung_after_s`
 MOST_JOBS = 256  # that are remembered
 

@@ -6,3 +6,4 @@ class HeadraceError(Exception):
 
 
 INCOMPLETE = 3  # a keeper's exit status if the run has closed, and its own copy of it is not whole
+GAVE_UP = 4  # a role's, if it has found no keeper in charge for run.give_up_s

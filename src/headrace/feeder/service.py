@@ -97,7 +97,7 @@ def _serve(
     real.after(FOREIGN_S, service.look_for_foreign_ranks)
     _leave_at_signals(real, service.feeder, service.outlets)
     uplink = service.feeder.uplink
-    detector.watch(real, lambda: uplink.rooted, end, lambda: uplink.has_had_farewell)
+    detector.watch(real, lambda: uplink.rooted, end, lambda: uplink.has_had_farewell, service.has_ranks)
     try:
         real.run()
         why = OUTDATED if service.feeder.is_outdated else OUTLASTED if service.outlets.goes_on() else ""
@@ -159,6 +159,9 @@ class FeederService:
             self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
         self.feeder.spanning.listen = lambda receiver, limit: host.listen(f"{ip}:0", receiver, limit=limit)
+
+    def has_ranks(self) -> bool:
+        return bool(self._ranks)
 
     def collect_rings(self, handed: Sequence[HandedRing] = ()) -> None:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""

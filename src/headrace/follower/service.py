@@ -13,7 +13,7 @@ from typing import NamedTuple, cast
 import numpy as np
 from msgspec.structs import replace
 
-from headrace.client.exits import JOINED_VARIABLE, is_being_reopened
+from headrace.client.exits import is_being_reopened
 from headrace.client.outcome import outcome_of
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
@@ -22,7 +22,7 @@ from headrace.core.layout import Member
 from headrace.core.messages import Standing, WantDonor
 from headrace.core.messages.testimony import Testimony
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.settings.run import Run, node_name
+from headrace.core.settings.run import JOINED_VARIABLE, Run, node_name
 from headrace.core.stored.records import Phase
 from headrace.core.transfer.weight_tree import SPARE_PLACES
 from headrace.follower.mailbox import Delivery, Postbox

@@ -64,6 +64,10 @@ log = logging.getLogger(__name__)
 NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
 MOST_FAREWELLS = 8  # see client/close_detector.py
 CHECKPOINTS_TOLD = 4  # the latest commit is among so many of the newest on a disk
+STAYING = (
+    "Staying for %s, which missed the close and sees no keeper's directory, "
+    "until training.wait_for_node_s after its loss."
+)
 
 
 class Keeper(Receiver):
@@ -127,6 +131,7 @@ class Keeper(Receiver):
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
+        self._stayed_for: set[str] = set()  # nodes, as the log has said
         self._awaiting_farewell: set[Link] = set()
         is_for_readers = by_hand and resume is None and self._peers.noted.phase is Phase.CLOSED
         self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
@@ -146,8 +151,13 @@ class Keeper(Receiver):
     def _knows_of_a_close(self) -> bool:
         return Phase.CLOSED in (self.pointer.phase, self._peers.noted.phase)
 
-    def stays_for_a_reader(self) -> bool:
-        return self._blobs.checkpoints.has_readers() and self.pointer.phase is Phase.CLOSED
+    def is_needed(self) -> bool:
+        """See election.py. Call it often."""
+        is_wanted = self._blobs.checkpoints.has_readers() or bool(self.leader and self.leader.awaited_nodes)
+        return is_wanted and self.pointer.phase is Phase.CLOSED
+
+    def must_be_spared(self) -> bool:
+        return self.is_needed() or self._election.is_any_needed(self._peers.clock())
 
     @property
     def pointer_on_disk(self) -> CommitPointer:
@@ -222,10 +232,14 @@ class Keeper(Receiver):
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
-        is_read |= self.stays_for_a_reader()
         is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
         whole, store_leader = self._is_whole(), self._store.leader
-        self._step(KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader))
+        if (needed := self.is_needed()) and leader and (nodes := leader.awaited_nodes - self._stayed_for):
+            self._stayed_for |= nodes
+            log.warning(STAYING, ", ".join(sorted(nodes)))
+        self._step(
+            KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader, needed)
+        )
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
 

@@ -283,6 +283,10 @@ class Leader:
         return self._membership.is_deaf(self._clock())
 
     @property
+    def awaited_nodes(self) -> set[str]:
+        return self._membership.stragglers.awaited(self._clock())
+
+    @property
     def reach(self) -> LeaderReach:
         if self.commit_log.pointer.phase is Phase.CLOSED:
             return LeaderReach()

@@ -23,7 +23,7 @@ import msgspec
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link
 from headrace.core.messages import KeeperView, WhoKeeps
-from headrace.core.messages.keepers import Replacement
+from headrace.core.messages.keepers import MOST_REPLACEMENTS, Replacement
 from headrace.core.settings.config import RunSettings, check_keeper_hosts
 from headrace.core.settings.run import PinnedRun, Run
 from headrace.storage.etcd.settings import data_directory
@@ -89,6 +89,10 @@ def _try_to_replace(run: Run, index: int, address: str) -> str:
     if old != address:
         if address in addresses.ever_used() or address in leader.addresses:
             raise HeadraceError(f"{address} is or was a keeper's address: choose another port.")
+        if len(addresses.replacements) >= MOST_REPLACEMENTS:
+            raise HeadraceError(
+                f"A run can replace only {MOST_REPLACEMENTS} keepers: stop it, and use `headrace move`."
+            )
         serial = max([leader.serial, *(each.serial + 1 for each in addresses.replacements)])
         addresses.learn([Replacement(serial, index, old, address)])
         log.warning("Taking the place of keeper %d, which was at %s", index, old)

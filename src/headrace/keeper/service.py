@@ -14,6 +14,7 @@ from pathlib import Path
 
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
+from headrace.client.patience import LOOK_EVERY_S, Patience
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.config import check_keeper_hosts
@@ -30,7 +31,7 @@ from headrace.core.settings.run import (
 from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
-from headrace.keeper.keeper import Keeper
+from headrace.keeper.keeper import FIRST_READER_S, Keeper
 from headrace.keeper.replacing import Registrar, take_place
 from headrace.ledger.source import Source
 from headrace.ring.endings import note_opening
@@ -59,7 +60,6 @@ from headrace.transport.logs import start_logging
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
-LOOK_EVERY_S = 1.0
 REPLACED = "{} was replaced under this keeper: start it again to use the new one."
 MISSED_THE_CLOSE = (
     "The run closed while this keeper was out of touch, so the copy in {} is not whole: start all the "
@@ -165,10 +165,11 @@ def _serve(
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
     if hold is None:  # a launcher ends its own
-        _exit_after_a_missed_close(run, index, world, keeper, last_close(run))
+        _exit_after_a_missed_close(run, index, world, keeper, last_close(run), resume)
+        _exit_with_no_leader(world, keeper, Patience(run))
     _vouch_while_current(own, world, keeper)
     _note_resumes(run, world, keeper)
-    ask_to_be_spared(world, keeper.stays_for_a_reader)
+    ask_to_be_spared(world, keeper.must_be_spared)
     member.heed_witnesses(keeper.lacking_commit)
     _watch_joining(world, keeper, member)
     member.start()
@@ -276,26 +277,45 @@ def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Kee
 
 
 def _exit_after_a_missed_close(
-    run: Run, index: int, world: RealHost, keeper: Keeper, earlier: FileRef | None
+    run: Run,
+    index: int,
+    world: RealHost,
+    keeper: Keeper,
+    earlier: FileRef | None,
+    resume: int | None = None,
+    waited_s: float = 0.0,
 ) -> None:
     """Once the other keepers have closed the run and gone, only their directories can tell this one.
 
-    It stays for the `earlier` close, which was there as it started, since it may be needed for a resume.
+    The `earlier` close was there as it started, so it may be needed for a resume. It waits for the others
+    for as long as a keeper that has that close on its own disk, unless it was itself told to `resume` it.
     """
 
     def look() -> CommitPointer | None:
         others = (run.keeper_lock(each) for each in range(len(run.config.run.keepers)) if each != index)
-        is_new = (seen := latest_pointer(run)) and seen.close is not None and seen.segment != earlier
-        return seen if is_new and not any(map(is_held, others)) else None
+        if not (seen := latest_pointer(run)) or seen.close is None:
+            return None
+        may_reopen = seen.segment == earlier and (seen.close == resume or waited_s < FIRST_READER_S)
+        return None if may_reopen or any(map(is_held, others)) else seen
 
     def looked(closed: CommitPointer | None) -> None:
         # Its own disk may still show a close from which it has gone on.
         if closed and keeper.pointer.close is None and closed.serial > keeper.pointer.serial:
             print(MISSED_THE_CLOSE.format(run.keeper_directory(index)), file=sys.stderr)
             sys.exit(INCOMPLETE)
-        world.after(LOOK_EVERY_S, lambda: _exit_after_a_missed_close(run, index, world, keeper, earlier))
+        arguments = run, index, world, keeper, earlier, resume, waited_s + LOOK_EVERY_S
+        world.after(LOOK_EVERY_S, lambda: _exit_after_a_missed_close(*arguments))
 
     world.in_thread(look, looked)
+
+
+def _exit_with_no_leader(world: RealHost, keeper: Keeper, patience: Patience, serial: int = -1) -> None:
+    """A leader moves the commit pointer on at least once a second, even in an idle run."""
+    latest = keeper.pointer.serial
+    patience.look(is_in_vain=latest == serial and not keeper.is_needed())
+    if patience.is_over:
+        patience.exit()
+    world.after(LOOK_EVERY_S, lambda: _exit_with_no_leader(world, keeper, patience, latest))
 
 
 MARK_LOOK_EVERY_S, MARK_EVERY_S = 0.05, 1.0

@@ -9,11 +9,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import JOINED_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.privacy import SAFE_PATH
-from headrace.core.settings.run import Run
+from headrace.core.settings.run import JOINED_VARIABLE, Run
 from headrace.core.stored.records import FileRef
 from headrace.launch.supervisor import Child
 from headrace.transport.loop import NOTICE_VARIABLE

@@ -5,6 +5,7 @@ run.toml. However far an earlier move got, the list says whose each address in e
 """
 
 import json
+import secrets
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import replace
@@ -16,7 +17,7 @@ import tomlkit
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
 from headrace.core.settings.run import Run, check_has_locks, check_settled, locked
-from headrace.launch.rundir import free_keepers
+from headrace.launch.rundir import check_not_live, free_keepers
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
 from headrace.storage.etcd.own_network import move_in_own_network, needs_own_network
@@ -133,6 +134,18 @@ def give_keepers(run: Run, count: int, exits: ExitStack) -> None:
             f"This run has {present} keeper(s), and not {count}: ask for no more, or {remedy}."
         )
     _write(run.directory / "run.toml", _settings_with(run, exits.enter_context(free_keepers(count))))
+
+
+def found_anew(run: Run) -> None:
+    """For the copied run.toml of an earlier run, whose leftover processes the new one is to turn away."""
+    if was_founded(run) or has_begun(run):
+        raise HeadraceError(
+            f"A run has begun in {run.directory}: copy only its run.toml and secret into an empty directory."
+        )
+    check_not_live(run)
+    document = _settings(run)
+    document.setdefault("run", {})["founding"] = 1 + secrets.randbelow((1 << 63) - 1)
+    _write(run.directory / "run.toml", tomlkit.dumps(document).encode())
 
 
 def note_format(run: Run) -> None:

@@ -28,10 +28,12 @@ Settings = Mapping[str, Mapping[str, Any]]
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",
+    "founding": "Tells this run from an earlier one with the same id. `headrace init --anew` draws it.",
     "format": "Says which release made the run. Leave it as it is.",
     "was_moved": "Says that the keepers have been moved. Leave it as it is.",
     "seed": "Keys the permutation that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
+    "give_up_s": "What was started by hand waits for so long for keepers, or for ranks that have all gone.",
     "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
     "ranks": "The stream ends once this many ranks have finished; with 0, at `headrace stop`.",
     "ranks_per_member": "For an ensemble: the ranks of each member. `ranks` then counts those of all.",

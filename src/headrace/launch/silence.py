@@ -2,8 +2,9 @@
 
 Silence cannot tell a hang from a long validation, so a trainer is not simply killed. It is interrupted, as by
 Ctrl-C: one that can still run Python prints where it stood, commits its version and exits. A team holds the
-first interrupt until its next call, so a second follows. Only a trainer that answers neither is killed.
-Each time, that trainer's limit doubles, so work that is only slow gets done in the end.
+first interrupt until its next call, so a second follows, and with it a request for every thread's stack. Only
+a trainer that answers neither is killed. Each time, that trainer's limit doubles, so work that is only slow
+gets done in the end.
 
 A wait for samples or for the run is a call. Nothing is timed before a trainer joins, or after it leaves.
 """
@@ -84,6 +85,8 @@ class SilenceWatch:
                     limit_s,
                     child.log,
                 )
+            elif number == signal.SIGINT:  # not with the first, as reading busy threads' stacks can crash
+                self._supervisor.ask_for_stacks(child)
             self._supervisor.interrupt(child, start, number)
         elif was_interrupted and not (number or silence.is_interrupted):
             child.is_interrupted = False

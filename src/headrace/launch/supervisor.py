@@ -23,8 +23,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from headrace.client.exits import JOINED_VARIABLE, joined_processes
+from headrace.client.exits import STACKS_SIGNAL, joined_processes
 from headrace.core.errors import INCOMPLETE
+from headrace.core.settings.run import JOINED_VARIABLE
 from headrace.core.stored.records import Phase
 from headrace.launch import parent_death
 from headrace.transport import process_tree
@@ -208,6 +209,11 @@ class Supervisor:
                     process_tree.terminate(joined, number)
                 else:
                     _signal(child, number)
+
+    def ask_for_stacks(self, child: Child) -> None:
+        """Of each process that has joined as a trainer, into its log."""
+        with self._changed:
+            process_tree.terminate(self._joined(child), STACKS_SIGNAL)
 
     def _joined(self, child: Child) -> list[process_tree.ProcessStat]:
         pids = joined_processes(child.joined_file)

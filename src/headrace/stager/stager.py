@@ -337,6 +337,7 @@ class Stager(Receiver):
                 supplied=max(
                     (each.supplied(self._log.newest_run, view.facts) for each in attached), default=-1
                 ),
+                is_far=not all(session.sees_keepers for session in trainers.sessions.values()),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
             gradients=GradientStatus(

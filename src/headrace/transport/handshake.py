@@ -48,7 +48,7 @@ MAX_UNPROVED_GREETINGS = 1 << 16  # some 10 MB, and only under attack
 
 WRONG_SECRET = (
     "it has a different secret, seed, held_out_steps, held_out_share or tls, or another id or members, "
-    "or held_out_draw, so give both ends the same secret and run.toml"
+    "or held_out_draw or founding, so give both ends the same secret and run.toml"
 )
 RELAYED = (
     "it is not the process that answered, so a stranger may be relaying from that port; "

@@ -3,9 +3,10 @@
 run.toml is not touched by a replacement. Its addresses go on naming the keepers, and whoever dials one is
 forwarded to the keeper's latest address. So no role has to know of replacements.
 
-What a process knows of them only grows, and no address is used twice. Any two processes can therefore merge
-what they know, in any order. A link carries the news once, ahead of the next message that it would have sent
-anyway. A process that hears news writes it beside run.toml, for its own next start and for its neighbours.
+What a process knows of them only grows, to a bound, and no address is used twice. Any two processes can
+therefore merge what they know, in any order. A link carries the news once, ahead of the next message that it
+would have sent anyway. A process that hears news writes it beside run.toml, for its own next start and for
+its neighbours.
 """
 
 import os
@@ -31,7 +32,8 @@ from headrace.core.messages import (
     Unavailable,
     WhoKeeps,
 )
-from headrace.core.messages.keepers import Replacement
+from headrace.core.messages.keepers import MOST_REPLACEMENTS, Replacement
+from headrace.core.settings.config import is_keeper_address
 from headrace.core.settings.run import Run
 
 REPLACED_FILE = "replaced-keepers.json"
@@ -94,8 +96,9 @@ class KeeperAddresses:
         return KeepersReplaced(self.replacements) if is_due else None
 
     def learn(self, replacements: Iterable[Replacement]) -> bool:
-        """Whether any of that was new."""
-        news = set(replacements) - self._known
+        """Whether any of that was new. What no replacement could have made is neither kept nor passed on."""
+        sensible = sorted(filter(self._makes_sense, set(replacements) - self._known))
+        news = sensible[: max(0, MOST_REPLACEMENTS - len(self._known))]
         self._known.update(news)
         return bool(news)
 
@@ -116,6 +119,13 @@ class KeeperAddresses:
         except OSError:
             return False
         return True
+
+    def _makes_sense(self, news: Replacement) -> bool:
+        others = {name for index, name in enumerate(self._names) if index != news.index}
+        addresses = {news.old, news.new} - others
+        return (
+            news.index < len(self._names) and len(addresses) == 2 and all(map(is_keeper_address, addresses))
+        )
 
     def _latest(self, address: str) -> Replacement | None:
         if not self._known or (index := self.ever_used().get(address)) is None:

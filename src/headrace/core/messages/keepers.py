@@ -73,10 +73,14 @@ class Heartbeat(Message):
     room: DiskRoom = DiskRoom()
     copy: KeeperCopy = KeeperCopy()
     delay_s: Seconds = 0.0  # the longest that the network has lately held heartbeats to it, if it often does
+    is_needed: bool = False  # the run has closed, and it serves or awaits one who lacks the last checkpoint
 
 
 class Knock(Message):
     """From a standby, to see whether this keeper takes calls. It is sent back."""
+
+
+MOST_REPLACEMENTS = 256  # in the life of a run
 
 
 class Replacement(Struct, frozen=True, order=True):
@@ -91,7 +95,7 @@ class Replacement(Struct, frozen=True, order=True):
 class KeepersReplaced(Message):
     """All that the sender knows of. No role sees it: see transport/keeper_addresses.py."""
 
-    replacements: list[Replacement]
+    replacements: Annotated[list[Replacement], Meta(max_length=MOST_REPLACEMENTS)]
 
 
 class WhoKeeps(Message):

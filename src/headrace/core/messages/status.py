@@ -52,6 +52,7 @@ class NodeStatus(Struct, array_like=True, gc=False):
     disputes: Natural = 0  # a version for which a replica has twice got another than that
     computed_from: Natural = 0  # the replica of `checked` has itself computed every step after this version
     supplied: int = -1  # how far a live replica can go by the updates that are here; -1 if none can
+    is_far: bool = False  # one of them sees no keeper's directory
 
 
 class OfferStatus(Struct, array_like=True, gc=False):

@@ -29,11 +29,13 @@ class RunSettings(Section, frozen=True):
     keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
+    give_up_s: Annotated[float, Meta(ge=1)] = 3 * 86400.0  # see client/patience.py
     # With "all", nobody who can read or alter packets gets at samples or gradients. It is off because it
     # doubles the processor time for samples (1.3-1.45 to 2.7-3.0 s a GB), and a 64 MB round took 304-454 ms
     # in place of 131-139. Turn it on where others share the network. See journal/relay-and-tls.md.
     tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
     id: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn as the run is made; 0 if it has none
+    founding: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn by `headrace init --anew`
     format: Annotated[int, Meta(ge=0, le=1 << 30)] = 0  # the FORMAT in which it was made; 0 if unknown
     was_moved: bool = False  # so a keeper's directory that has other addresses is a copy from before
 
@@ -43,7 +45,7 @@ class RunSettings(Section, frozen=True):
         taken: set[tuple[str, int]] = set()
         for address in self.keepers:
             host, _, port = address.rpartition(":")
-            if not host or not port.isdecimal() or not 0 < int(port) < 65534:
+            if not (host and _is_keeper_port(port)):
                 raise ValueError(f"write the keeper {address!r} as host:port")
             ports = {(host, int(port) + offset) for offset in range(3)}
             if ports & taken:
@@ -233,6 +235,15 @@ def check_keeper_hosts(config: Config) -> None:
     for address in config.run.keepers:
         if not _is_host(address.rpartition(":")[0]):
             raise HeadraceError(f"Write the keeper {address!r} as host:port.")
+
+
+def is_keeper_address(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    return _is_host(host) and len(host) < 256 and _is_keeper_port(port)
+
+
+def _is_keeper_port(port: str) -> bool:
+    return port.isdecimal() and 0 < int(port) < 65534
 
 
 def _is_host(text: str) -> bool:

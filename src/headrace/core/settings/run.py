@@ -28,6 +28,7 @@ from headrace.core.stored.checksums import seal_json
 MIN_SECRET_BYTES = 16
 
 RETRY_S = 0.2
+JOINED_VARIABLE = "HEADRACE_JOINED_FILE"
 NO_LOCKS_FILE = "no-locks"  # left by a job with --no-locks: a lock that seems free may be held elsewhere
 
 
@@ -89,12 +90,14 @@ class Run:
     def link_key(self) -> bytes:
         """With another seed or share, a process would misname samples or train on held-out ones.
 
-        With another `tls`, it would send in the clear what the others were told to encrypt.
+        With another `tls`, it would send in the clear what the others were told to encrypt. With another
+        `founding`, it is left over from an earlier run. Ranks use no such link, so they can serve the next.
         """
         run, training = self.config.run, self.config.training
         held_out = f"{float(training.held_out_share)}/{training.held_out_steps}"
         held_out += "" if training.held_out_draw == "digits" else f"/{training.held_out_draw}"
-        return self.key(f"link/{run.seed}/{held_out}/{run.tls}/{_ensemble(self.config)}")
+        founding = f"/{run.founding}" if run.founding else ""
+        return self.key(f"link/{run.seed}/{held_out}/{run.tls}/{_ensemble(self.config)}{founding}")
 
     def local_address(self, role: str, node: str | None = None) -> str:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""

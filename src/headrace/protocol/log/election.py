@@ -21,7 +21,8 @@ No keeper leads from an etcd that lacks what a keeper's disk has, or what a live
 that hears of such a thing steps down, since it has either been replaced or begun from old disks.
 
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
-Each also stays while it is being read.
+Each also stays while it is being read. All stay while any is *needed*: it is sending the last checkpoint, or
+awaits a node that has missed the close and could get that file nowhere else.
 """
 
 import logging
@@ -73,7 +74,8 @@ FORGOTTEN = (
 )
 CONTRADICTED = (
     "{}: put back the keepers' latest directories. To go back to these older ones on purpose, "
-    "end every process of the run, the keepers too, before you start any again."
+    "end every process of the run, the keepers too, before you start any again. "
+    "If this is a new run from an old one's files, begin it with `headrace init --anew`."
 )
 NOT_RESUMING = (
     "The run is at close {at}, so --resume {told} does not open it: to go on with it, pass --resume {at}."
@@ -93,6 +95,7 @@ class KeeperTicked:
     is_read: bool = False  # a reader is fetching our files, or may be about to
     reach: LeaderReach = field(default_factory=LeaderReach)  # if we lead
     store_leader: int | None = None  # the keeper whose member leads etcd
+    is_needed: bool = False  # see Heartbeat
 
 
 @dataclass(slots=True)
@@ -211,6 +214,7 @@ class Election:
         self._bid, self._keys = CommitPointer(), dict[str, bytes]()
         self._reopened: int | None = None  # the close that our latest term began by opening
         self._open_at = now  # when the run was last known to be open, or about to be
+        self._needed_at = float("-inf")  # when we last were
         self._lacked_at = now  # when our copy was last not whole
         self._progress, self._progress_at = 0, now  # of all keepers' copies
         self._respite, self._store_respite = Respite(), Respite()
@@ -274,7 +278,7 @@ class Election:
                 self._respite.begin(now, RESPITE_MARGIN * tick.reach.busy_s)
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
         whole = not is_open and tick.caught_up and tick.member_is_sound and peers.confirmed
-        effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
+        effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach, tick.is_needed))
         if self.phase is ElectionPhase.STANDING_BY and now - self._read_at > READ_EVERY_S:
             effects += self._read(now)
         if resuming or is_open:
@@ -283,9 +287,14 @@ class Election:
             self._lacked_at = now
         if (progress := tick.progress + peers.progress) > self._progress:
             self._progress, self._progress_at = progress, now
-        if self._is_time_to_exit(now) and not tick.is_read:
+        if tick.is_needed:
+            self._needed_at = now
+        if self._is_time_to_exit(now) and not (tick.is_read or self.is_any_needed(now)):
             effects.append(ExitKeeper(tick.caught_up))
         return effects
+
+    def is_any_needed(self, now: float) -> bool:
+        return now - self._needed_at <= TELL_S or self._peers.any_needed(since=now - LONGEST_LINGER_S)
 
     def _mind_the_slow(self, store_leader: int | None, now: float) -> list[ElectionEffect]:
         pointer, slow = self._peers.pointer, self._peers.slow(now)
@@ -321,13 +330,18 @@ class Election:
         return {number for number in told if number is not None}
 
     def _advertise(
-        self, deaf: bool, whole: bool = False, progress: int = 0, reach: LeaderReach | None = None
+        self,
+        deaf: bool,
+        whole: bool = False,
+        progress: int = 0,
+        reach: LeaderReach | None = None,
+        is_needed: bool = False,
     ) -> Advertise:
         # A slow etcd may show our bid to the others long before it answers us, and they would take over.
         has_won = self.phase is ElectionPhase.SWAPPING and self._peers.pointer.term == self._bid.term
         has_won &= self._peers.pointer.keeper == self._peers.index
         leads, resume = has_won or self.phase is ElectionPhase.LEADING, self._told_to_resume
-        return Advertise(leads, leads and deaf, resume, whole, progress, reach or LeaderReach())
+        return Advertise(leads, leads and deaf, resume, whole, progress, reach or LeaderReach(), is_needed)
 
     def _read(self, now: float) -> list[ElectionEffect]:
         """A keeper reads as it starts, and goes on until it is confirmed, even if it then hears a leader."""

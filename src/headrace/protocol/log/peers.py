@@ -76,6 +76,7 @@ class Advertise:
     whole: bool = False
     progress: int = 0
     reach: LeaderReach = field(default_factory=LeaderReach)
+    is_needed: bool = False
 
 
 @dataclass(slots=True)
@@ -279,6 +280,10 @@ class Peers:
         """Whether another keeper has been heard from since then, and last said that its copy is not whole."""
         return any(at > since and not heartbeat.whole for heartbeat, at in self._heard.values())
 
+    def any_needed(self, since: float) -> bool:
+        """Likewise, for one that is needed. Should it have died, whoever needs it will come to us."""
+        return any(at > since and heartbeat.is_needed for heartbeat, at in self._heard.values())
+
     @property
     def progress(self) -> int:
         """Grows for as long as any other keeper gets on with its copy."""
@@ -304,6 +309,7 @@ class Peers:
             self._room,
             copy or KeeperCopy(),
             self._habitual_s,
+            own.is_needed,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:

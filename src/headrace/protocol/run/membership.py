@@ -35,6 +35,7 @@ from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLos
 from headrace.protocol.round.cuts import choose_culprits
 from headrace.protocol.round.reach import FoundCut
 from headrace.protocol.round.round import Reported
+from headrace.protocol.run.stragglers import Stragglers
 from headrace.protocol.run.vigilance import NOTICED_SHARE, Vigilance
 
 MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
@@ -195,6 +196,7 @@ class Membership:
         self._newcomers: dict[int, Member] = {}  # that have asked to join, and wait for `_admit_at`
         self._admit_at = now
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
+        self.stragglers = Stragglers(config.training.wait_for_node_s)
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by node
         self._heartbeat_times: dict[int, float] = {}
@@ -424,6 +426,7 @@ class Membership:
         commit_log, published, stager = self._commit_log, self._commit_log.published, join.member.id
         assert published is not None
         if published.pointer.phase is Phase.CLOSED:
+            self.stragglers.told(join.member.node, now)
             return [RefuseJoin(Dismiss())]
         if commit_log.log_state.closed:
             return []
@@ -491,6 +494,7 @@ class Membership:
             namesakes = [old for old in by_node[member.node] if old in self._members]
             effects += self._enrol(member, namesakes, needed, now)
             by_node[member.node].append(member.id)
+            self.stragglers.is_back(member.node)
         self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
         return effects + self._rearrange()
 
@@ -525,6 +529,9 @@ class Membership:
             if s in replaced or not self._may_be_cut_off(seen, now)  # I17: nor one that a standby may hear
         ]
         effects = [effect for stager in dead for effect in self._expel(stager)]
+        for seen in map(self.seen.__getitem__, dead):
+            if seen.status and seen.status.node.is_far and seen.member.id not in replaced:
+                self.stragglers.lost(seen.node, now)
         return effects + self._rearrange() if dead else []
 
     def _may_be_cut_off(self, seen: Seen, now: float) -> bool:

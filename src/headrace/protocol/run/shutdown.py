@@ -44,6 +44,7 @@ TURNS_S = 15.0  # for leaders that hear no trainer to be replaced by one that do
 EMPTY_HEARTBEATS = 4  # a block between two stagers could slip through one round of statuses
 TRAIN_ON_PATIENCE_S = 30.0  # with no new version, beyond the time of a few batches, before training on ends
 
+DESERTED = "No rank has been open for run.give_up_s, so the stream ends, though {} did not finish."
 
 # Events.
 
@@ -93,7 +94,7 @@ ShutdownEvent = StopAsked | ProgressChecked | LeaversHeard | HoldReleased | Anno
 
 @dataclass(slots=True)
 class CheckHold:
-    """Every rank has finished. Ask whether the launcher holds the run open, as a rank may yet open again."""
+    """Every rank has finished, or long gone. Ask whether a launcher holds the run open for more."""
 
 
 ShutdownEffect = (
@@ -130,6 +131,7 @@ class Shutdown:
         self.last_samples = False  # see Assignment
         self._asked_at, self._drain = now, Drain(config)
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
+        self._streaming_at = now  # when a rank was last open, or none had opened yet
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._cut_off_at = now  # when it last waited for samples or for a node that is out of reach
         self._served_s: float | None = None  # at the last heartbeat, unless training on then had no trainer
@@ -199,7 +201,9 @@ class Shutdown:
                 version = max((each.version for each in leavers if not each.has_failed), default=-1)
                 return [NoteLeaving(version)] if version > self._log_state.left_with else []
             case ShutdownPhase.RUNNING, HoldReleased():
-                return self._enter(Phase.DRAINING, now)
+                unfinished = self._config.simulation.ranks - self._log_state.count_ranks().finished
+                notices = [Notice(logging.WARNING, DESERTED.format(unfinished))] if unfinished > 0 else []
+                return [*notices, *self._enter(Phase.DRAINING, now)]
             case ShutdownPhase.TRAINING_ON, Announcing() if self._has_trained_enough():
                 self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
             case ShutdownPhase.CLOSED, Reopen():
@@ -250,7 +254,12 @@ class Shutdown:
         match self.phase:
             case ShutdownPhase.RUNNING:
                 ranks = self._config.simulation.ranks
-                if ranks and log_state.count_ranks().finished >= ranks and not progress.open_ranks:
+                counts = log_state.count_ranks()
+                if progress.open_ranks or not counts.opened:
+                    self._streaming_at = now.awake
+                # A rank that has gone with no ending may be run again, but is not waited for for ever.
+                is_deserted = now.awake - self._streaming_at > self._config.run.give_up_s
+                if ranks and (counts.finished >= ranks or is_deserted) and not progress.open_ranks:
                     return [CheckHold()]
             case ShutdownPhase.DRAINING | ShutdownPhase.TRAINING_ON | ShutdownPhase.SAVING:
                 return self._on_draining(progress, now)

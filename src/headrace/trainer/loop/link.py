@@ -16,8 +16,9 @@ from functools import partial
 from typing import Any
 
 from headrace.client.client import REPLY_S
-from headrace.client.close_detector import LOOK_EVERY_S, CloseDetector
+from headrace.client.close_detector import CloseDetector
 from headrace.client.exits import has_command_joined, tell_launcher_of_joining
+from headrace.client.patience import LOOK_EVERY_S
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
@@ -38,6 +39,7 @@ from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.loop.pulse import CallPulse
+from headrace.trainer.loop.salvage import save_uncommitted
 from headrace.trainer.team.alone import Line
 from headrace.transport.keepers import ask
 from headrace.transport.memory import ArenaView, give_back, private_view
@@ -243,12 +245,14 @@ class StagerLink:
 
     def _connect(self) -> Line | None:
         """None if the trainer is closed first, or the run is."""
-        look_at = time.monotonic() + LOOK_EVERY_S
+        look_at, patience = time.monotonic() + LOOK_EVERY_S, self._close_detector.patience
         while not self._access.is_closed and not self.dial():
             if self._parts.team.any(time.monotonic() > look_at):
                 look_at = time.monotonic() + LOOK_EVERY_S
                 if self._parts.team.agree(self._close_detector.missed_the_end):
                     return None
+                if self._parts.team.agree(lambda: patience.is_over):
+                    raise HeadraceError(f"{patience.complaint} {save_uncommitted(self._parts)}".rstrip())
             self.pause_before_dialling()
         return self._connection
 

@@ -4,6 +4,7 @@ The trainer touches the file in which it has told its launcher of joining. That 
 `hung_after_s`, so a shared file system does not notice it. launch/silence.py is the other side.
 """
 
+import faulthandler
 import math
 import os
 import signal
@@ -13,10 +14,13 @@ import time
 from contextlib import suppress
 from types import FrameType
 
-from headrace.client.exits import JOINED_VARIABLE, PULSES
+from headrace.client.exits import PULSES, STACKS_SIGNAL
 from headrace.core.settings.config import TrainingSettings
+from headrace.core.settings.run import JOINED_VARIABLE
 from headrace.trainer.loop.signals import SignalHold
 from headrace.transport.loop import NOTICE_VARIABLE
+
+STDERR = 2
 
 
 class CallPulse:
@@ -24,6 +28,8 @@ class CallPulse:
         self._path = os.environ.get(JOINED_VARIABLE, "")
         self._every_s = settings.longest_silence_s / PULSES
         self._due_at = 0.0 if self._path else math.inf
+        if self._path:  # this handler needs no interpreter, so it works in a collective too
+            faulthandler.register(STACKS_SIGNAL, file=STDERR)
 
     def beat(self) -> None:
         """In each call, and again and again in one that waits."""
