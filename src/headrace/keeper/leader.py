@@ -31,20 +31,32 @@ from headrace.core.settings.config import Config
 from headrace.core.settings.ensemble import members_in_answer
 from headrace.core.settings.retraining import awaits_retrain
 from headrace.core.stored.checkpoints import ROOM_FOR_A_COMMIT
-from headrace.core.stored.records import Commit, Phase, Version
+from headrace.core.stored.forgetting import Forgetting
+from headrace.core.stored.records import Commit, Phase
 from headrace.core.stored.redundancy import count_copies
 from headrace.core.transfer.files import transfer_time_s
 from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
+from headrace.keeper.forgetting import ForgettingDesk
 from headrace.keeper.gap_watch import GapWatch
 from headrace.keeper.guide import Guide
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
+from headrace.protocol.effects import (
+    Broadcast,
+    FileReceipts,
+    Instant,
+    Notice,
+    Propose,
+    RecordState,
+    Soon,
+    Then,
+    Wake,
+)
 from headrace.protocol.log.commit_log_events import (
     CallOff,
     Confirm,
@@ -207,6 +219,7 @@ class Leader:
         reopen: bool,
         held_open: Callable[[], bool],
         compactor: Compactor | None,
+        noted_orders: Callable[[], list[Forgetting]] = list,
     ) -> None:
         """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it."""
         self._host = host = LeaderHost(world)
@@ -262,11 +275,13 @@ class Leader:
         self._clearance = Clearance(now.awake)
         self._keepers = KeeperHealth(len(peers.addresses), peers.clock())
         self._guide = Guide(writer, rounds, host.random)
+        self._forgetter = ForgettingDesk(writer, membership, noted_orders)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = self._unpacked_at = 0.0
         self._review_due_at = float("-inf")
+        self._has_filed_ahead = False  # since the feeders' last assignment
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leavers = Leavers(commit_log, self._has_looked)
 
@@ -336,6 +351,8 @@ class Leader:
                 self._step_shutdown(StopAsked(message))
             elif message.gone_nodes:
                 self._step_checkpoints(NodesGone(message.gone_nodes))
+            elif message.forget:
+                self._forgetter.take(message.forget)
             elif message.call_off:
                 self.writer.step(CallOff(message.call_off))
             elif message.keep_checkpoint is not None:
@@ -345,9 +362,9 @@ class Leader:
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
     def _on_statuses(self, report: GroupReport) -> None:
-        if report.holding:
-            self._step_rounds(report.holding)
-        if report.row:  # first, so that statuses which it has too do not outdate its summary
+        for holding in report.holdings:
+            self._step_rounds(holding)
+        if report.row:  # first, so that statuses which it has too do not outdate its offer
             self._step_rounds(report.row)
         if report.accused:  # or what they said before they fell silent would later be taken for an answer
             self._step_rounds(Unpack(report.accused))
@@ -377,6 +394,7 @@ class Leader:
         elif not self._serving:
             self._serving_clock()  # the time until now does not count
             self._serving, self._reopen = True, False
+            self._forgetter.take_notes()
             self._step_rounds(Review(self._is_frozen))
             self._tick()
         elif self._review_published() or phase is not self._phase:
@@ -386,10 +404,10 @@ class Leader:
         self._phase = phase
 
     def _review_published(self) -> bool:
-        """A large grid has a segment for each version's receipts, and its reviews can wait for their turn."""
+        """Each version's receipts may have a segment, so only a new layout is worth a review out of turn."""
         published, rounds = self.commit_log.published, self._rounds
         is_news = published is not None and published.layout.epoch != rounds.layout.epoch
-        return (is_news or not self._membership.is_large) and self._step_rounds(Review(self._is_frozen))
+        return is_news and self._step_rounds(Review(self._is_frozen))
 
     def _on_landed(self) -> None:
         self._step_rounds(VersionLanded())
@@ -403,7 +421,7 @@ class Leader:
         self._step_rounds_and_announce(VersionDecided())
 
     def _on_woken(self, at: float) -> None:
-        if self._rounds.awaits_wake(at) or not self._membership.is_large:
+        if self._rounds.awaits_wake(at):
             self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
@@ -440,14 +458,17 @@ class Leader:
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
             self._admission.tick()
-            self.writer.step(FileSegment())
+            if not self._has_filed_ahead:  # or a segment goes with each version's receipts
+                self.writer.step(FileSegment())
+            self._has_filed_ahead = False
         # A standby that cannot hear us sees from the swaps that we are alive.
         if self._host.now() > max(self.commit_log.swapped_at, self._confirmed_at) + UNHEARD_SILENCE_S / 3:
             self._confirmed_at = self._host.now()
             self.writer.submit(Confirm(), lambda: None)
 
     def _on_heartbeat(self) -> None:
-        self._unpack()
+        if self._clock() >= self._unpacked_at + self._membership.reading_gap_s:
+            self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
         self.writer.step(NoteRelays(tuple(self._broadcaster.links)))
         self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
@@ -513,7 +534,8 @@ class Leader:
             self._announce()
 
     def _step_checkpoints(self, event: ScheduleEvent) -> None:
-        self._unpack()
+        if not isinstance(event, ConsiderCommit | ConsiderRestore):  # those come with their statuses
+            self._unpack()
         self._carry_out(self._checkpoints.step(event, self._now()))
 
     def _step_shutdown(self, event: ShutdownEvent) -> None:
@@ -538,9 +560,12 @@ class Leader:
                 case HeartbeatBegan():
                     self._on_heartbeat()
                     announce = True
-                case Propose(decision, partials, state):
-                    version = Version(decision, partials, self._host.wall())
-                    self.writer.submit(Decide(version, state), self._on_decided)
+                case Propose(decision, rosters, state):
+                    self.writer.submit(Decide(decision, rosters, state), self._on_decided)
+                case FileReceipts():
+                    segments = self.commit_log.log_state.segments
+                    self.writer.step(effect)
+                    self._has_filed_ahead |= self.commit_log.log_state.segments > segments
                 case RecordDigest():
                     self.writer.submit(effect, self._announce)
                 # Timers.
@@ -640,6 +665,7 @@ class Leader:
             "etcd_leader": self._store.leader,
             "error": error or None,
             "awaited_nodes": self._checkpoints.absences.unreached_names,
+            "is_forgetting": self._forgetter.is_pending,
             "long_gaps": self._gaps.describe(),
         }
         wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)
@@ -650,7 +676,8 @@ class Leader:
         has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
         is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
         packed, latest = self._metrics.pack() if history else b"", self.commit_log.pointer.decision
-        link.send(Answer(published.pointer, status, packed, is_retraining, main=latest.main if latest else 0))
+        main, files_by = latest.main if latest else 0, self.commit_log.files_by
+        link.send(Answer(published.pointer, status, packed, is_retraining, main=main, files_by=files_by))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:
