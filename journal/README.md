@@ -29,6 +29,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | A moment that is corrupted in memory | Among several trainers it is found only in the next step, after the copy is overwritten, so that replica then needs a peer | [the round's end](round-end.md) |
 | A rank that blows up | Its samples whose NaN the script masks are dropped with the others | [bad samples](bad-samples.md) |
 | An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
+| A missed close | It takes `give_up_s` to end a process that can see no sign of it, and a trainer that sees no keeper's directory and comes too late raises | [bounded waits](bounded-waits.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
 | "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
@@ -77,7 +78,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [counting-copies](counting-copies.md) |
 | What cannot be detected | [undetectable-disks](undetectable-disks.md), [undetectable-scripts](undetectable-scripts.md) |
 | Network cards | [stripes](stripes.md) |
-| Resuming | [resuming](resuming.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
+| Resuming, and missing a close | [resuming](resuming.md), [bounded-waits](bounded-waits.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [conda](conda.md) |

@@ -225,6 +225,24 @@ REVERSALS = [
         before="are_used and self._membership.silent(now.awake).isdisjoint(awaited)",
     ),
     Reversal(
+        "I16",
+        "all keepers stay while one is sending the last checkpoint",
+        fixed=" or self._peers.any_needed(since=now - LONGEST_LINGER_S)",
+        before="",
+    ),
+    Reversal(
+        "I16",
+        "the keepers stay for a lost node that sees none of their directories",
+        fixed=" or bool(self.leader and self.leader.awaited_nodes)",
+        before="",
+    ),
+    Reversal(
+        "I18",
+        "a stream ends once its ranks have long been gone",
+        fixed="(counts.finished >= ranks or is_deserted)",
+        before="counts.finished >= ranks",
+    ),
+    Reversal(
         "I18",
         "a keeper that exits leaves a Farewell to those who asked",
         fixed="while self._awaiting_farewell:",

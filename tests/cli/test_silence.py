@@ -91,4 +91,5 @@ def test_a_hung_trainer_commits_shows_where_it_stood_and_is_started_again(tmp_pa
         run.wait(2 * PATIENCE_S)
     ledger = headrace.Ledger.open(run.directory)
     assert ledger.totals()["used"] == SAMPLES and all(version.survives for version in ledger.versions())
-    assert "KeyboardInterrupt" in (run.directory / "logs/trainer-0.log").read_text()
+    assert "KeyboardInterrupt" in (log := (run.directory / "logs/trainer-0.log").read_text())
+    assert log.count("Current thread 0x") == (0 if team == 1 else 2)  # a team needs the second interrupt

@@ -13,7 +13,7 @@ import logging
 import os
 from collections.abc import Callable, Sequence
 
-from headrace.client.patience import LOOK_EVERY_S, Patience
+from headrace.client.patience import LOOK_EVERY_S, RunPatience
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host, Link, Receiver
@@ -94,7 +94,7 @@ class CloseDetector:
     def __init__(self, run: Run, waiting_for: str = "", has_seen_it_open: bool = False) -> None:
         """`waiting_for` names what is missing, if not the keepers."""
         self._run, self._earlier_close = run, None if has_seen_it_open else last_close(run)
-        self.patience = Patience(run, waiting_for)
+        self.patience = RunPatience(run, waiting_for)
         self._looks = 0
 
     def heard(self) -> None:

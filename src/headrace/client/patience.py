@@ -16,7 +16,7 @@ from headrace.core.settings.run import JOINED_VARIABLE, Run
 LOOK_EVERY_S = 1.0
 
 
-class Patience:
+class RunPatience:
     def __init__(self, run: Run, waiting_for: str = "") -> None:
         """`waiting_for` names what is missing, if not the keepers."""
         self.waiting_for = waiting_for or f"a keeper in charge, at {', '.join(run.config.run.keepers)}"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
-from headrace.client.patience import LOOK_EVERY_S, Patience
+from headrace.client.patience import LOOK_EVERY_S, RunPatience
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.config import check_keeper_hosts
@@ -168,7 +168,7 @@ def _serve(
     _exit_without(run.keeper_lock(index), held, world, keeper)
     if hold is None:  # a launcher ends its own
         _exit_after_a_missed_close(run, index, world, keeper, last_close(run), resume)
-        _exit_with_no_leader(world, keeper, Patience(run))
+        _exit_with_no_leader(world, keeper, RunPatience(run))
     _vouch_while_current(own, world, keeper)
     _note_resumes(run, world, keeper)
     ask_to_be_spared(world, keeper.must_be_spared)
@@ -311,7 +311,7 @@ def _exit_after_a_missed_close(
     world.in_thread(look, looked)
 
 
-def _exit_with_no_leader(world: RealHost, keeper: Keeper, patience: Patience, serial: int = -1) -> None:
+def _exit_with_no_leader(world: RealHost, keeper: Keeper, patience: RunPatience, serial: int = -1) -> None:
     """A leader moves the commit pointer on at least once a second, even in an idle run."""
     latest = keeper.pointer.serial
     patience.look(is_in_vain=latest == serial and not keeper.is_needed())

@@ -29,7 +29,7 @@ class RunSettings(Section, frozen=True):
     keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
-    give_up_s: Annotated[float, Meta(ge=1)] = 3 * 86400.0  # see client/patience.py
+    give_up_s: Annotated[float, Meta(ge=1, le=1e9)] = 3 * 86400.0  # see client/patience.py
     # With "all", nobody who can read or alter packets gets at samples or gradients. It is off because it
     # doubles the processor time for samples (1.3-1.45 to 2.7-3.0 s a GB), and a 64 MB round took 304-454 ms
     # in place of 131-139. Turn it on where others share the network. See journal/relay-and-tls.md.

@@ -252,7 +252,9 @@ class StagerLink:
                 if self._parts.team.agree(self._close_detector.missed_the_end):
                     return None
                 if self._parts.team.agree(lambda: patience.is_over):
-                    raise HeadraceError(f"{patience.complaint} {save_uncommitted(self._parts)}".rstrip())
+                    if saved := save_uncommitted(self._parts):
+                        log.warning("%s", saved)  # under `multiprocessing`, the error may never be printed
+                    raise HeadraceError(f"{patience.complaint} {saved}".rstrip())
             self.pause_before_dialling()
         return self._connection
 
