@@ -92,7 +92,8 @@ def test_a_blow_in_the_middle_of_it_undoes_nothing(blow):
         start_anew(run).update_s = 0.2
         run.next(Update, lambda update: update.decision.version == 3, to="trainer-0")
         run.wait(1)
-        assert run.loop("trainer-0").driver.version < (version := run.version)
+        version = run.version
+        assert run.loop("trainer-0").driver.version < version
         run.restart(run.leader if blow == "leader" else blow)
         run.until("the replay is over", lambda: run.version > version, within_s=20)
         run.loop("trainer-0").update_s = 0.0
