@@ -17,6 +17,7 @@ program simulate
     call put(22, 40, 99)
     call put(35, 50, 45)
     call out%forget(45_c_int64_t, 60)
+    call put(49, 54, 99)
     call out%close()
 
 contains

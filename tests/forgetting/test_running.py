@@ -22,6 +22,7 @@ def put(first, end, bad_from):
 """
 SIMULATE = """
 put(0, 30, 20); put(15, 22, 99); out.forget(22, 29); put(22, 40, 99); put(35, 50, 45); out.forget(45, 60)
+put(49, 54, 99)
 out.close()
 """
 TRAIN = """
@@ -73,11 +74,11 @@ def test_ranks_in_three_languages_forget_just_what_they_had_put(tmp_path, tmp_pa
 
     seen = job(tmp_path, SIMULATE, ([[22, 29], [45, 60]], 3), ranks=3, wrap=wrap)
     # Steps 20 and 21 were bad, and were not named. So the windows of 16 and 17 stay, and no later one.
-    due = {(step, False) for step in range(41)} | {(16, True), (17, True)}
+    due = {(step, False) for step in (*range(41), 49)} | {(16, True), (17, True)}
     assert seen == {(rank, *each) for rank in range(3) for each in due}
     status = headrace.status(tmp_path / "run")
     assert status["samples"]["dropped"]["forgotten"] == 3 * 2 * (len(range(18, 26)) + len(range(41, 46)))
-    assert [each["steps"] for each in status["rewinds"]] == [[15, 29], [35, 39]]
+    assert [each["steps"] for each in status["rewinds"]] == [[15, 29], [35, 39], [49, 49]]
 
 
 def test_no_later_job_has_what_a_closed_run_or_a_later_start_has_forgotten(tmp_path):

@@ -42,6 +42,23 @@ def h5(name, attributes=(), options=(), **datasets):
             file.create_dataset(key, data=values, **dict(options))
 
 
+def crashed(written, **options):
+    with h5py.File("a.h5", "w") as file:
+        dataset = file.create_dataset("u", U.shape, U.dtype, **options)
+        for place in range(written):
+            dataset[place] = U[place]
+
+
+def virtual(parts):
+    layout = h5py.VirtualLayout(U.shape, U.dtype)
+    for part, rows in enumerate([slice(2), slice(2, 4)]):
+        layout[:, rows] = h5py.VirtualSource(f"part{part}.h5", "u", (3, 2, 6))
+        if part < parts:
+            h5(f"part{part}.h5", u=U[:, rows])
+    with h5py.File("a.h5", "w") as file:
+        file.create_virtual_dataset("u", layout)
+
+
 def each_step(save):
     for step, u in zip(STEPS, U, strict=True):
         save(step, u)
@@ -162,7 +179,11 @@ REFUSED = {
     "is a directory, with 'kinds.toml'": (lambda: None, ["."], {}),
     "has steps of its own": (lambda: bp("a.bp"), ["a.bp"], AXIS),
     "no group like 'step%T', but 's0'": (lambda: h5("a.h5", **{"s0/u": U[0]}), ["a.h5"], {"group": "step%T"}),
-    "cannot take `max_weight`": (by_step, ["run2_%T.h5"], {"kinds": KIND + "max_weight = 4"}),
+    "`weight` needs a `max_weight`": (by_step, ["run2_%T.h5"], {"kinds": KIND + 'weight = "t"'}),
+    "never written at place 2 of its 3": (lambda: crashed(2, chunks=(2, 2, 6), compression="gzip"), ["a.h5"], AXIS),
+    "never written: leave that file out": (lambda: crashed(0), ["a.h5"], AXIS),
+    "has a part in part1.h5": (lambda: virtual(1), ["a.h5"], AXIS),
+    "give it 3 steps along axis 0": (lambda: h5("a.h5", u=U, p=U[0]), ["a.h5"], {**AXIS, "kinds": KIND + 'shared = "p"'}),
     "unknown field `tiles`": (by_step, ["run2_%T.h5"], {"kinds": KIND.replace("tile", "tiles")}),
 }  # fmt: skip
 
@@ -173,6 +194,62 @@ def test_what_is_ambiguous_or_broken_gets_a_sentence(sentence):
     save()
     with pytest.raises(HeadraceError, match=sentence):
         read(*files, **options)
+
+
+@pytest.mark.parametrize("save", [lambda: virtual(2), lambda: crashed(3, chunks=(2, 2, 6))])
+def test_a_file_with_no_holes_is_read(save):
+    save()
+    np.testing.assert_equal([fields["u"] for _, fields in read("a.h5", **AXIS)], list(U))
+
+
+@pytest.mark.parametrize(
+    ("kinds", "sentence"),
+    [
+        (KIND.replace("[2, 2]", "[2, 2, 2]"), "at step 0"),
+        (KIND + 'particles = {e = "cell"}', "at step 0"),
+        (KIND, "at step 10"),
+    ],
+)
+def test_a_check_raises_where_a_put_would(kinds, sentence):
+    each_step(lambda step, u: h5(f"s{step}.h5", u=u.astype("f8" if step == 10 else "f4")))
+    read("s%T.h5", kinds=kinds)
+    with pytest.raises(HeadraceError, match=f"cannot go in {sentence}"):
+        list(Replay(ReplayOptions(files=["s%T.h5"], declare=Path("kinds.toml"))).dry_run())
+
+
+RICH = '[kinds.k]\ntake = ["u", "e", "p"]\ntile = [2, 2]\ndomain = true\nshared = ["p"]\nmax_weight = 4\nweight = "w"\nparticles = {e = "cell"}\n'
+P, W = np.array([0.5, 1.5, 2.5]), np.arange(1, 19).reshape(3, 2, 3)  # P is as long as there are steps
+CELLS, V = np.random.default_rng(0).integers(0, 4, (3, 9, 2)), np.arange(27.0).reshape(3, 9)
+
+
+def rich(at):
+    return {"u": U[at], "w": W[at], "e/cell": CELLS[at], "e/v": V[at]}
+
+
+RICH_FILES = {
+    "attribute": (lambda: [h5(f"s{n}.h5", {"p": P}, **rich(n)) for n in range(3)], ["s%T.h5"], {}),
+    "npz": (lambda: [np.savez(f"s{n}.npz", p=P, **rich(n)) for n in range(3)], ["s%T.npz"], {}),
+    "axis": (lambda: h5("a.h5", p=P, **rich(slice(None))), ["a.h5"], {"step_axis": 0}),
+    "axis-too": (lambda: h5("a.h5", p=np.tile(P, (3, 1)), **rich(slice(None))), ["a.h5"], {"step_axis": 0}),
+    "groups": (lambda: h5("a.h5", p=P, **{f"s{n}/{k}": v for n in range(3) for k, v in rich(n).items()}), ["a.h5"], {"group": "s%T"}),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize(("rank", "ranks"), [(0, 1), (0, 2), (1, 2)])
+@pytest.mark.parametrize("layout", RICH_FILES)
+def test_ranks_share_the_mesh_and_its_particles_but_not_parameters_or_weights(
+    layout, rank, ranks, monkeypatch
+):
+    monkeypatch.setenv("HEADRACE_RANK", str(rank))
+    monkeypatch.setenv("HEADRACE_RANKS", str(ranks))
+    save, files, options = RICH_FILES[layout]
+    save()
+    got, rows = read(*files, kinds=RICH, **options), range(4 * rank // ranks, 4 * (rank + 1) // ranks)
+    assert [step for step, _ in got] == [0, 1, 2]
+    for n, fields in got:
+        own = np.isin(CELLS[n, :, 0], rows)
+        due = {"u": U[n, rows], "p": P, "weight": W[n], "e/cell": CELLS[n, own], "e/v": V[n, own]}
+        np.testing.assert_equal(fields, due)
 
 
 def test_each_rank_may_have_its_own_files_and_origin(monkeypatch):

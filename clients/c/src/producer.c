@@ -348,6 +348,7 @@ headrace_status headrace_forget(headrace *out, int64_t first, int64_t last) {
     called = out;
     hr_start(&out->rank.stopwatch);
     headrace_status status = hr_forget_steps(&out->rank.writer, first, last, out->rank.step);
+    out->rank.has_forgotten_step |= !status && first <= out->rank.step && out->rank.step <= last;
     hr_ring_doorbell(&out->handover);
     spend(&out->rank);
     called = interrupted;

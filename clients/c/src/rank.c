@@ -59,8 +59,10 @@ static headrace_status heed_part(const Rank *rank, Put *put) {
     if (is_numbered && (put->part < 0 || !is_followed(declared)))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Give `part` in numbers from 0, and only with `target_after` or a `domain`.");
+    put->is_again = rank->has_forgotten_step && put->entry.step == rank->step;
     if (!is_numbered && (rank->gathering.box || !hr_is_matched_by_id(declared))) return HEADRACE_OK;
     put->part = MAX(0, put->part);
+    if (put->is_again) return HEADRACE_OK;
     put->is_again = put->entry.step == rank->step && hr_has_box(put->kind, ~put->part, rank->budget.number);
     if (is_numbered || !put->is_again) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -206,6 +208,7 @@ static headrace_status begin_step(Rank *rank, const Put *put) {
         rank->off_core = (OffCore){0};
     }
     rank->step = put->entry.step;
+    rank->has_forgotten_step = false;
     rank->step_bytes = rank->looks_left = 0;
     hr_begin_chains_step(&rank->chains, rank->step, rank->budget.number);
     return HEADRACE_OK;

@@ -24,6 +24,7 @@ typedef struct {
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
     OffCore off_core;    /* in the present step */
     Gathering gathering; /* for the next put */
+    bool has_forgotten_step; /* the present one, so a further put of it is another attempt */
 } Rank;
 
 /* Sets how much of the ring may be used from now on. It may read /proc. */

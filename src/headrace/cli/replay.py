@@ -46,8 +46,8 @@ def replay(
     if not check:
         return playing.run()
     first: dict[str, str] = {}
-    for frame in playing.series.frames():
-        for kind, put in playing.read(frame).items():
+    for puts in playing.dry_run():
+        for kind, put in puts.items():
             fields = (
                 f"{name} {values.dtype}{list(values.shape) or ''}" for name, values in put.fields.items()
             )

@@ -93,6 +93,7 @@ class RingSource:
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
         self._is_beginning = False  # its incarnation has opened, and has yet to put
+        self._has_noted_start = False
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
         self._incarnation = reader.incarnation
@@ -353,12 +354,16 @@ class RingSource:
         if entry.previous:
             self._close(entry.previous, "rewound")
         else:
-            self._event_buffer.lives.starts.append(
-                (self.reader.rank, entry.incarnation, self.reader.start_number)
-            )
+            self._note_start(entry.incarnation)
         self._is_beginning = True
         self._open(entry.incarnation)
         self._settle(place)
+
+    def _note_start(self, incarnation: int) -> None:
+        """So that a later start's `forget` reaches this one. A run that was attached late saw no opening."""
+        if not self._has_noted_start:
+            self._has_noted_start = True
+            self._event_buffer.lives.starts.append((self.reader.rank, incarnation, self.reader.start_number))
 
     def _note_beginning(self, step: int) -> None:
         if self._is_beginning:
@@ -373,6 +378,7 @@ class RingSource:
         kind, schema = name
         put = PutId(reader.rank, entry.incarnation, entry.step, kind, entry.samples, entry.first)
         self._windows.reach(put.incarnation, put.step)
+        self._note_start(put.incarnation)
         self._note_beginning(put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)

@@ -70,6 +70,7 @@ class Rank:
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
         self.step: int | None = None
+        self._forgotten_step = NO_STEP  # the present one, if a further put of it is another attempt
         self.kinds = Kinds(config, rank, self.writer)
         self._draws = Draws(self.writer, self.budget, self.incarnation)
         self._arguments = Arguments(rank, self.kinds, self._draws, self.budget, stopwatch)
@@ -111,9 +112,10 @@ class Rank:
         if type(step) is not int:
             self._stopwatch.may_sleep(not isinstance(step, PLAIN))
             step = checked_step(step)
-        is_again, self._arguments.part = False, ""
+        is_again, self._arguments.part = step == self._forgotten_step, ""
         if (self.kinds.has_ids or "part" in values) and not layout:
-            is_again, values = self._arguments.heed_part(step, kind, values)
+            is_part_again, values = self._arguments.heed_part(step, kind, values)
+            is_again |= is_part_again
         extras = NO_EXTRAS
         if self.kinds.says_more:
             extras, values = self._arguments.split_extras(step, kind, values)
@@ -172,7 +174,7 @@ class Rank:
             if is_again or step < self.step:
                 self.incarnation, self._room.chains = self.incarnation + 1, Chains()  # see `forget`
         self.step = self._arguments.step = step
-        self._arguments.boxes = set()
+        self._arguments.boxes, self._forgotten_step = set(), NO_STEP
         self._room.begin_step(step)
 
     def _enter(
@@ -387,6 +389,8 @@ class Rank:
             raise ValueError(f"Give the first step before the last, not {first} and {last}.")
         step = NO_STEP if self.step is None else self.step
         self.writer.publish_forget(ForgetEntry(self.incarnation, first, last, step))
+        if first <= step <= last:
+            self._arguments.boxes, self._forgotten_step = set(), step
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)

@@ -12,6 +12,7 @@ from headrace.bridge.arrays import Array, Frame, Values, choose, listed
 from headrace.bridge.settings import Kind
 from headrace.core.errors import HeadraceError
 from headrace.replay.files import STEP_MARK, Reader, library, marked, reading
+from headrace.replay.holes import Holes
 from headrace.replay.settings import ReplaySettings
 
 NUMBERS = "biufc"
@@ -25,6 +26,7 @@ class Dataset:
     values: Any
     member: str | None = None
     is_attribute: bool = False
+    holes: Holes | None = None  # in HDF5
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -63,7 +65,7 @@ def open_hdf5(layout: StepLayout, path: Path) -> Iterator[Reader]:
             if node.attrs.get_id(key).dtype.kind in NUMBERS and node.attrs.get_id(key).shape is not None:
                 found[f"{name}{key}"] = Dataset(np.asarray(node.attrs[key]), is_attribute=True)
         if isinstance(node, h5py.Dataset):
-            found.update(_members(name.rstrip("/"), node))
+            found.update(_members(name.rstrip("/"), node, Holes(node)))
         elif isinstance(node, h5py.Group):
             for key in node:  # links too, which h5py's own walk leaves out
                 if (child := node.get(key)) is not None and child not in above:
@@ -92,10 +94,10 @@ def open_npy(layout: StepLayout, name: str, path: Path) -> Iterator[Reader]:
     yield _reader(layout, path, dict(_members(name, np.load(path, mmap_mode="r"))))
 
 
-def _members(name: str, values: Any) -> list[tuple[str, Dataset]]:
+def _members(name: str, values: Any, holes: Holes | None = None) -> list[tuple[str, Dataset]]:
     if values.dtype.names:
-        return [(f"{name}/{member}", Dataset(values, member)) for member in values.dtype.names]
-    return [(name, Dataset(values))]
+        return [(f"{name}/{member}", Dataset(values, member, holes=holes)) for member in values.dtype.names]
+    return [(name, Dataset(values, holes=holes))]
 
 
 def _reader(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> Reader:
@@ -112,7 +114,9 @@ def _reader(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> Rea
                 f"{path} has no group like {pattern!r}, but {listed(by_group)}: correct --group."
             )
         common = {
-            name: each for name, each in found.items() if "/" not in name and not np.prod(each.shape) > 1
+            name: each
+            for name, each in found.items()
+            if name in layout.settings.uncut or ("/" not in name and not np.prod(each.shape) > 1)
         }
         moments = [SavedStep(layout, path, common | by_group[name]) for _, name in groups]
         numbers = [
@@ -154,7 +158,7 @@ def _count_steps(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -
 def _arrays_among(layout: StepLayout, found: Mapping[str, Dataset]) -> list[str]:
     settings = layout.settings
     origins = (each.origin.strip("/") for each in settings.declared.values() if isinstance(each.origin, str))
-    others = {settings.step, *settings.bridge.scalars, *origins}
+    others = {settings.step, *settings.bridge.scalars, *settings.uncut, *origins}
     arrays = ((name, each) for name, each in found.items() if each.shape and not each.is_attribute)
     return [name for name, each in arrays if each.dtype.kind in NUMBERS and name not in others]
 
@@ -193,6 +197,8 @@ class SavedStep:
         if self.place is not None:
             del shape[axis := (self.layout.axis or 0) % len(shape)]
             index = [*[slice(None)] * axis, self.place]
+        if dataset.holes:
+            dataset.holes.check(f"{name!r} in {self.path}", max(0, len(index) - 1), self.place)
 
         def fill(row: int, out: Values) -> None:
             rows = slice(row, row + len(out))
@@ -207,7 +213,7 @@ class SavedStep:
                 raise HeadraceError(f"{name!r} in {self.path} is packed with a {key}: save its true values.")
 
     def _scalar(self, name: str) -> Any:
-        """One number or, for an `origin`, a few."""
+        """One number or, for an `origin`, a few. Or an array that is not cut."""
         dataset = self.found.get(name.strip("/"))
         if dataset is None or dataset.dtype.kind not in NUMBERS:
             small = (key for key, each in self.found.items() if len(each.shape) < 2)
@@ -215,10 +221,30 @@ class SavedStep:
                 f"{self.path} has no number {name!r}, but {listed(small)}: correct the kinds."
             )
         self._check_plain(name.strip("/"))
+        settings = self.layout.settings
         with reading(f"{name!r} in {self.path}"):
+            if name in settings.shared or (name in settings.uncut and np.prod(dataset.shape) > 1):
+                return self._uncut(name, dataset)
             values = dataset.read().squeeze()
         is_series = self.place is not None and values.shape == (self.count,) and not self._is_origin(name)
         return values[self.place] if is_series else values[()]
+
+    def _uncut(self, name: str, dataset: Dataset) -> Values:
+        """Beside an axis of steps, only an attribute or a shared vector stays the same in all of them."""
+        shape, axis = dataset.shape, self.layout.axis or 0
+        if (
+            self.place is None
+            or dataset.is_attribute
+            or (len(shape) < 2 and name in self.layout.settings.shared)
+        ):
+            return dataset.read()
+        axis = axis if len(shape) > 1 else 0
+        if not -len(shape) <= axis < len(shape) or shape[axis] != self.count:
+            raise HeadraceError(
+                f"{name!r} in {self.path} has the shape {shape}: give it {self.count} steps along axis "
+                f"{axis}, or save it as an attribute."
+            )
+        return dataset.read(*[slice(None)] * (axis % len(shape)), self.place)
 
     def _is_origin(self, name: str) -> bool:
         return any(each.origin == name for each in self.layout.settings.declared.values())

@@ -4,7 +4,7 @@ import math
 from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from headrace.bridge.arrays import Frame, Values, listed
 from headrace.bridge.intake import Intake
@@ -33,7 +33,10 @@ class ReadPut(NamedTuple):
             return self.nbytes
         sides = zip(cut.tile, cut.halo, strict=False)
         halo = math.prod(1 + 2 * halo / tile for tile, halo in sides)
-        return self.nbytes * halo * (1 + (cut.targets or bool(cut.target_after)))
+        own = [values for name, values in self.fields.items() if name not in cut.shared and values.ndim]
+        each_size = (v.size / math.prod(cut.tile) if cut.tile else len(v) / (cut.bunch or 1) for v in own)
+        shared = sum(self.fields[name].nbytes for name in cut.shared) * max(each_size, default=0)
+        return (self.nbytes * halo + shared) * (1 + (cut.targets or bool(cut.target_after)))
 
 
 class AsBridge:
@@ -46,7 +49,10 @@ class AsBridge:
 
 
 class AsProducer:
-    def __init__(self, name: str, kind: Kind, declared: Declared, share: RowShare) -> None:
+    def __init__(self, name: str, kind: Kind, declared: Declared, share: RowShare, is_stream: bool) -> None:
+        if not is_stream:  # which reads those by name, since they may be attributes or have no steps
+            cut = tuple(each for each in kind.take if each.strip("/") not in declared.uncut)
+            kind = replace(kind, take=cut or kind.take)
         self._name, self._kind, self._declared, self._share = name, kind, declared, share
         if share.ranks > 1 and declared.domain is not True:
             raise HeadraceError(
@@ -55,25 +61,55 @@ class AsProducer:
             )
 
     def read(self, frame: Frame) -> ReadPut | None:
-        kind = self._kind
+        kind, declared = self._kind, self._declared
         if not (arrays := frame.arrays(kind)):
             return None
-        options = {key: getattr(kind, key) for key in AS_IN_DECLARE} | asdict(self._declared)
-        options |= {"match": kind.matched_by, "domain": self._declared.domain or None}
+        options = {key: getattr(kind, key) for key in AS_IN_DECLARE} | asdict(declared)
+        options |= {"match": kind.matched_by, "domain": declared.domain or None}
+        options["shared"] = [kind.rename.get(name, name) for name in declared.shared_names]
         if isinstance(name := options["origin"], str):
             options["origin"] = np.atleast_1d(frame.scalar(name)).tolist()
-        shape, rows = next(iter(arrays.values())).shape, None
+        mesh = [name for name in arrays if name not in declared.uncut and not self._species_of(name)]
+        rows = None
         if options["domain"] is True:
-            rows = self._share_domain(shape, options)
+            if not mesh:
+                raise ValueError("Give the sizes of the `domain`: no mesh says what they are.")
+            rows = self._share_domain(arrays[mesh[0]].shape, options)
         fields = {
-            name: each.read(np.arange(each.shape[0]) if rows is None else rows)
+            name: each.read(rows if rows is not None and name in mesh else np.arange(each.shape[0]))
             for name, each in arrays.items()
         }
         for name in kind.scalars:
             fields[name] = np.asarray(frame.scalar(name))
             if fields[name].shape:
                 raise ValueError(f"Name only single numbers in `scalars`: {name!r} has {fields[name].size}.")
-        return ReadPut(declaration.declare(**options), self._renamed(fields))
+        fields |= {name: np.asarray(frame.scalar(name)) for name in declared.uncut if name not in fields}
+        weight = {"weight": fields.pop(name.strip("/"))} if (name := options.pop("weight")) else {}
+        fields, as_declared = self._renamed(fields), declaration.declare(**options)
+        if weight.keys() & fields.keys():
+            raise ValueError("Use `rename` to give the field 'weight' another name.")
+        if rows is not None:
+            fields |= self._own_particles(fields, rows, options["domain"][0])
+        return ReadPut(as_declared, fields | weight)
+
+    def _species_of(self, name: str) -> str | None:
+        species, slash, _ = self._kind.rename.get(name, name).partition("/")
+        return species if slash and species in (self._declared.particles or ()) else None
+
+    def _own_particles(self, fields: dict[str, Values], rows: Values, all_rows: int) -> dict[str, Values]:
+        """Those in this rank's rows. A stray one goes to the nearest rank, whose feeder names it."""
+        own = {}
+        for species, name in (self._declared.particles or {}).items():
+            cells = fields.get(f"{species}/{name}")
+            its = {key: values for key, values in fields.items() if key.startswith(f"{species}/")}
+            if cells is None or any(values.shape[:1] != cells.shape[:1] for values in its.values()):
+                raise ValueError(
+                    f"Take '{species}/{name}', and only fields of {species!r} with as many rows."
+                )
+            along = (cells if cells.ndim == 1 else cells[:, 0]).clip(0, all_rows - 1)
+            is_own = (rows[0] <= along) & (along <= rows[-1]) if len(rows) else np.zeros(len(along), bool)
+            own |= {key: values[is_own] for key, values in its.items()}
+        return own
 
     def _share_domain(self, shape: tuple[int, ...], options: dict[str, Any]) -> Any:
         """Puts the arrays' own size in `options`. Returns this rank's rows, or None for all."""

@@ -8,20 +8,25 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 from headrace.bridge.arrays import Frame
 from headrace.bridge.service import RANK_MARK, _ranks_from_environment
 from headrace.bridge.settings import Kind, RowShare
 from headrace.core.errors import HeadraceError
+from headrace.core.settings.config import MB, Config
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.run import Run
+from headrace.producer.budget import Stopwatch
 from headrace.producer.producer import RANK_VARIABLES, Producer, _number_in
+from headrace.producer.rank import Rank
 from headrace.replay import throttle
 from headrace.replay.datasets import StepLayout
 from headrace.replay.files import STEP_MARK, reading
 from headrace.replay.putting import AsBridge, AsProducer, ReadPut
 from headrace.replay.series import Series
 from headrace.replay.settings import Declared, ReplaySettings
+from headrace.ring.layout import Geometry
 
 MEMBER_MARK = "{member}"
 HEADROOM = 1.125  # so that slow growth does not reserve in every step
@@ -67,7 +72,7 @@ class Replay:
         self._readers = {
             name: AsBridge(name, kind, share)
             if self.series.is_stream and settings.declared[name] == Declared()
-            else AsProducer(name, kind, settings.declared[name], share)
+            else AsProducer(name, kind, settings.declared[name], share, self.series.is_stream)
             for name, kind in settings.kinds.items()
         }
 
@@ -81,6 +86,19 @@ class Replay:
                 if put := reader.read(frame):
                     puts[name] = put
         return puts
+
+    def dry_run(self) -> Iterator[dict[str, ReadPut]]:
+        """Puts each step in a small ring that nobody reads, so that it raises wherever `run` would."""
+        geometry, stopwatch = Geometry(), Stopwatch(lambda: 0.0)
+        rank = Rank(Config(), 0, bytearray(geometry.data_at + MB), geometry, stopwatch, Random(0))
+        rank.writer.note_start(1)
+        for frame in self.series.frames():
+            for name, put in (puts := self.read(frame)).items():
+                with _as_sentence(name, frame.step):
+                    rank.kinds.revise(name, put.declared.attributes)
+                    rank.declare(name, put.declared)
+                    rank.put(frame.step, name, put.fields, put.layout)
+            yield puts
 
     def run(self) -> None:
         options, run = self._options, Run.open(self._options.run_dir)

@@ -10,8 +10,6 @@ from msgspec import Meta, Struct
 from headrace.bridge.settings import COUNT, BridgeSettings, Kind, Positive
 from headrace.core.errors import HeadraceError
 
-NOT_REPLAYED = ("shared", "max_weight", "particles")
-
 
 class Declared(Struct, forbid_unknown_fields=True, frozen=True):
     """What only a `Producer` can say of a kind."""
@@ -22,6 +20,23 @@ class Declared(Struct, forbid_unknown_fields=True, frozen=True):
     origin: str | tuple[int, ...] | None = None  # a text names the dataset that has it
     whole: bool = False
     attributes: dict[str, Any] | None = None
+    shared: str | tuple[str, ...] = ()  # datasets or attributes
+    particles: dict[str, str] | None = None
+    max_weight: Positive | None = None
+    weight: str | None = None  # the dataset or attribute that has it
+
+    def __post_init__(self) -> None:
+        if self.weight and not self.max_weight:
+            raise ValueError("`weight` needs a `max_weight`")
+
+    @property
+    def shared_names(self) -> list[str]:
+        return [name.strip("/") for name in ([self.shared] if isinstance(self.shared, str) else self.shared)]
+
+    @property
+    def uncut(self) -> list[str]:
+        """What every rank reads whole."""
+        return [*self.shared_names, *([self.weight.strip("/")] if self.weight else [])]
 
 
 class ReplaySettings(Struct, frozen=True):
@@ -32,13 +47,19 @@ class ReplaySettings(Struct, frozen=True):
     def kinds(self) -> dict[str, Kind]:
         return self.bridge.kinds
 
+    @property
+    def shared(self) -> set[str]:
+        return {name for each in self.declared.values() for name in each.shared_names}
+
+    @property
+    def uncut(self) -> set[str]:
+        return {name for each in self.declared.values() for name in each.uncut}
+
     @staticmethod
     def load(path: Path) -> "ReplaySettings":
         try:
             content = tomllib.loads(path.read_text("utf-8-sig"))
             kinds = msgspec.convert(content, _Kinds).kinds
-            if unplayed := [key for kind in kinds.values() for key in NOT_REPLAYED if key in kind]:
-                raise ValueError(f"a replay cannot take `{unplayed[0]}`, so read those files with a Producer")
             own = {
                 name: {key: kind.pop(key) for key in Declared.__struct_fields__ if key in kind}
                 for name, kind in kinds.items()
