@@ -47,6 +47,17 @@ After a closed run's order, every stager that loads the files finds the same sha
 Opening the run for the order alone would have made a job with no simulation, and another close. The order is a file instead, which any keeper reads as it takes charge. The command writes that for a live run too, so it needs no keeper to outlive it.
 Saved files are not rewritten: they may be on other machines' disks.
 
+## What a second tester found
+
+- **A step that was done again went too.** After `put(49)`, `forget(49, 49)` and `put(49)`, the second put had the first one's incarnation, unless it had a `part`. That is just what a solver does with a rejected step.
+  A put of a step that the rank has just forgotten now begins an incarnation.
+- **A run that was attached late missed the start,** since only a ring's opening told the leader of it. A later start's `forget` then left that start's samples in the attached run. A ring's first put now tells of it too.
+- **N195 stays.** Naming all of a rank's lives *but* the later ones would need no table, but a later start's samples can reach a stager before the order that spares them, so sound ones would go.
+  Incarnations that rise with the start would end it, but 32 of their 62 bits count rewinds, and starts by hand have no number.
+
+Both were found by reading. Two ranks on two feeders then put windows of a `domain` with particles, shared arrays, weights and `wants`, crashed, forgot 20 steps in their next start, and did one step again.
+The first run and one that was attached late each used 1,068 windows of those steps, all equal to NumPy's, and none with a forgotten state.
+
 ## What was run
 
 `tests/forgetting/`, the simulator's seeds from 9,600,000, and `python -m check --faults forgetting`.

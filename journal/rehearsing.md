@@ -39,3 +39,12 @@ The trainer leads a process group, so the launcher makes that the terminal's for
 All are off under `--debug`. The drain already waits for a trainer that is alive.
 
 A pause of 305 s at a `breakpoint()`, on a pty with the default settings, lost nothing: every pair was used, and no version was undone.
+
+## Rich puts, and holes in files
+
+`shared` and `weight` name datasets that every rank reads whole, and ranks that share a `domain` take the particles of their own rows. Beside an axis of steps, a vector of parameters could be one for the run or one number a step.
+Its length cannot decide that, so the key does: `scalars` has a number a step, and `shared` the same vector in all. Three ranks on two feeders replayed 75 files twice, and all 1,752 windows were used and equal to NumPy's.
+
+Of 30 odd files, two kinds were misread in silence, since HDF5 gives zeros for what it lacks: a dataset that was made for more steps than the simulation lived to write, and a virtual one whose source was not copied. Both are refused now.
+A step that shares a chunk with a written one, or an unchunked dataset that was written in part, cannot be told from zeros. netCDF's `_FillValue` is read as the number that it is.
+`--check` passed files that the first `put` refused, so it now puts them in a ring that nobody reads.

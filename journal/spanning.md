@@ -71,8 +71,8 @@ Seed 37 broke D17 and D5, on cores so crowded that ranks waited for one in 88% o
 Each rewind begins a history in which that feeder is unknown until it has read so far, so the others gave their steps up: that is N141 again. Its own unjoined puts went as `lagged` ([N142](lagging-runs.md#boxes-that-are-not-yet-joined-n142)). The judge excuses neither.
 Such seeds now have C ranks beside the Python ones, as the others do. Seed 7 passed so, with 30 s of faults.
 
-**Seed 37 still breaks D17 (N180),** after both fixes: 86 samples were `piece_missing` with no cause in the records. It ran on three cores, whose ranks waited for one in 84% of their calls' time, and was cut off as it exported its last attached run, so that one was not judged.
-The samples that the judge named are of a rank alone on its node, and all ranks had put their steps within about 2 s of each other. Another feeder had two ranks and all the runs. I guess that it read or answered too late for the patience, but did not trace it.
+**Seed 37 still broke D17 (N180),** after both fixes: 86 samples were `piece_missing` with no cause in the records. It ran on three cores, whose ranks waited for one in 84% of their calls' time, and was cut off as it exported its last attached run, so that one was not judged.
+The samples that the judge named are of a rank alone on its node, and all ranks had put their steps within about 2 s of each other. Another feeder had two ranks and all the runs. [It was taken for gone](bugs/slow-lender-taken-for-gone.md).
 One more sample was `lagged` with room for copies to spare. Reading the code gave one way to that: a target that had not been copied counted as still in the ring. That is mended and tested, but the seed was not run again.
 
 ## Speed

@@ -98,7 +98,7 @@ class AsProducer:
 
     def _own_particles(self, fields: dict[str, Values], rows: Values, all_rows: int) -> dict[str, Values]:
         """Those in this rank's rows. A stray one goes to the nearest rank, whose feeder names it."""
-        own = {}
+        own: dict[str, Values] = {}
         for species, name in (self._declared.particles or {}).items():
             cells = fields.get(f"{species}/{name}")
             its = {key: values for key, values in fields.items() if key.startswith(f"{species}/")}
