@@ -99,3 +99,8 @@ At 2,048 every part of the tail but etcd's floor still grows with the members, a
 3. **A version that names offers.** Its 160 KB cost 4 ms to encode and 13 ms more in etcd than a small one. Rosters go ahead as receipts do now, and the rule for a wrong forecast carries over.
 4. **Telling stays** at 0.1 ms a row, 7 ms in all. With etcd's 3 ms and the hops, the floor is about 20 ms.
 5. **For the thread's share,** the same reports, surveys and broadcasts come again at the plan, and unpacking and judging read every status each 1.3 s. Relays must judge their own rows' transits, and a segment must not pack all 10,000 accounts when a few have changed.
+
+## A later fault of telling first
+
+A repeated assignment has the eras as they were. If a trainer had joined since, the stagers filed that version's samples under the era before, and `SavedSamples` gave chances of 0.989 for 1.
+A row that has not heard of the version's era now waits for the books.

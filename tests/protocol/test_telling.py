@@ -25,6 +25,10 @@ def test_a_row_whose_last_assignment_had_another_plan_waits_for_the_books():
     assert told_first(last(plan=Plan(8, [0], [(1, 11)])), 8, DECISION, VOTE) is None
 
 
+def test_so_does_one_that_has_not_heard_of_the_versions_era():
+    assert told_first(last(), 8, DECISION, VOTE, era=1) is None
+
+
 @pytest.mark.parametrize(
     "named",
     [{"checkpoint": FileRef("checkpoint", 3, 0, 0)}, {"snapshot_donors": {1: 0}}, {"update_donors": {1: 2}}],

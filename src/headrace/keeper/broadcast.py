@@ -172,9 +172,10 @@ class Broadcaster(Receiver):
         assert decision is not None
         self._serial += 1
         self._tracer.recorder.note_assignment(self._serial)
+        era = self._commit_log.log_state.past.eras[-1].number
         for g, last in enumerate(self._last):
             link = self.links.get(last.first_relay)
-            if link and (assignment := told_first(last, self._serial, decision, vote)):
+            if link and (assignment := told_first(last, self._serial, decision, vote, era)):
                 self._told_first[g] = assignment
                 self._send(link, assignment)
 

@@ -15,9 +15,13 @@ from headrace.core.stored.records import Decision
 SAME_PACE = 0.03  # a batch's time is measured no better than this
 
 
-def told_first(last: Assignment, serial: int, decision: Decision, vote: VoteTerms) -> Assignment | None:
-    """None if the row must wait for the books. `last` is its latest assignment."""
+def told_first(
+    last: Assignment, serial: int, decision: Decision, vote: VoteTerms, era: int = 0
+) -> Assignment | None:
+    """None if the row must wait for the books. `last` is its latest assignment, and `era` the version's."""
     orders, recovery = last.round, last.recovery
+    if last.samples.past.eras[-1].number != era:  # stagers file a version's samples as they hear of it
+        return None
     # I5: only the plan that was decided says whose gradients are in the version.
     if orders.plan is None or orders.plan.attempt != decision.attempt:
         return None
