@@ -52,14 +52,15 @@ def test_updates_that_have_left_the_logs_are_kept_twice(homes, gone, stretch):
         goes_on_with_nothing_undone(run)
 
 
-def test_what_is_kept_has_a_bound_and_only_the_versions_beyond_it_are_undone():
+@pytest.mark.parametrize("homes", [(0,), (0, 1)])  # two take turns in their logs, which go out of order
+def test_what_is_kept_has_a_bound_and_only_the_versions_beyond_it_are_undone(homes):
     with (
         patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4),
         patch("headrace.core.settings.memory_budget.MOST_KEPT_UPDATES", 10),
-        story(homes=(0,)) as run,
+        story(homes=homes) as run,
     ):
         lose_trainers(run)
-        assert list(log_of(run, "stager-0").kept.entries) == list(range(1, 11))
+        assert sorted(log_of(run, "stager-0").kept.entries) == list(range(1, 11))
         run.train(5, within_s=20)
         assert run.restores == [10]
         lose_trainers(run)

@@ -7,7 +7,7 @@ A committed one goes only when another takes its place. So the memory is touched
 commit.
 """
 
-from collections import OrderedDict
+from bisect import insort
 
 from headrace.core.settings.memory_budget import LOG_BYTES
 from headrace.core.stored.records import Decision
@@ -21,7 +21,8 @@ Entry = tuple[Decision, Buffer, int]  # with the token: see MeanArrived
 
 class KeptUpdates:
     def __init__(self) -> None:
-        self.entries: OrderedDict[int, Entry] = OrderedDict()  # by version
+        self.entries: dict[int, Entry] = {}  # by version
+        self._versions: list[int] = []  # of those, rising: the log lets updates go in another order
         self._ours: set[int] = set()  # those in the log that are to come here
 
     def note_arrival(self, version: int, run: RunFacts) -> None:
@@ -39,7 +40,9 @@ class KeptUpdates:
         self._ours.discard(version)
         if not is_wanted:
             return
-        if self.entries and next(iter(self.entries)) <= run.committed:
-            self.entries.popitem(last=False)
-        if len(self.entries) < run.budget.kept_updates:
-            self.entries[version] = entry
+        self.entries[version] = entry
+        insort(self._versions, version)
+        if self._versions[0] <= run.committed:
+            del self.entries[self._versions.pop(0)]
+        if len(self._versions) > run.budget.kept_updates:
+            del self.entries[self._versions.pop()]
