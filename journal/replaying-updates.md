@@ -48,4 +48,4 @@ The leader hears what is in the stores only while the run has no replica. What t
 
 A held-out score was in its stager alone until its event batch was durable. The trainer now keeps its last 256, and gives them to each stager that it attaches to. The stager sends the record's other fields with the samples, so a score survives even if its stager never read it.
 Asking the leader which of the dead stager's batches were durable would have needed it to remember dead writers, and still counted a score twice if the second stager died too. Instead the ledger counts one score for each trainer and version.
-The leader's live figures and its choice of the best checkpoint pass over copies, as it cannot tell them from scores that it has had. A score still dies if its stager and its trainer both do.
+At first the leader's live figures passed over copies, and the curve in `status` then differed from the ledger's. The leader now remembers the last version that each trainer scored, and takes only later copies. A score still dies if its stager and its trainer both do.

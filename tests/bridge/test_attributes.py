@@ -119,7 +119,7 @@ class InSight(Step):
 
     def __init__(self, number, unit):
         self.number, self.owners, self.inherited, self.outdated = number, {"T": ["T/unit"]}, {}, {}
-        self.attribute = lambda name: unit
+        self.attribute, self._empty_text = lambda name: unit, ""
 
 
 def test_the_unit_of_a_step_that_is_sent_again_does_not_replace_a_newer_one(tmp_path):

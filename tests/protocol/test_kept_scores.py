@@ -22,6 +22,8 @@ def test_every_score_is_in_the_ledger_once_though_its_stager_dies_twice(homes, m
         run.wait(4)
         run.restart(stager)
         run.wait(6)
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        live = {v: each.samples for v, each in log_state.scores.items()}
         scores = run.close_and_audit().ledger.held_out_losses()
     taken = {}
     for each in run.site.truth.evaluations:
@@ -29,3 +31,5 @@ def test_every_score_is_in_the_ledger_once_though_its_stager_dies_twice(homes, m
     assert {each.version: (each.samples, each.loss) for each in scores} == {
         version: (len(losses), pytest.approx(sum(losses) / len(losses))) for version, losses in taken.items()
     }
+    whole = {each.version: each.samples for each in scores if each.version in sorted(live)[:-1]}
+    assert len(whole) > 1 and whole.items() <= live.items()

@@ -40,6 +40,7 @@ class Node:
         self.session = SimpleNamespace(
             supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False, like_s=0.0),
             speed=Speed(),
+            trainer=1,
         )
         self.offered = (
             np.random.default_rng(0)

@@ -225,7 +225,7 @@ class EventBuffer:
                 finished[row.rank] = True
             elif isinstance(row, RankClosed) and row.how != "rewound":
                 failed.add(row.rank)
-            elif isinstance(row, Evaluated) and not row.is_copy:  # only the ledger can count those once
+            elif isinstance(row, Evaluated):
                 scores.append(row)
             elif isinstance(row, Relayed):
                 relayed.append((row.rank, row.stream, row.number, row.step is not None))

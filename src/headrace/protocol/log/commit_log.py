@@ -364,7 +364,12 @@ class CommitLog:
                 self._append(self._rank_order.settle(batch) if batch.sightings else batch)
 
     def _is_sound(self, score: Evaluated) -> bool:
-        """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
+        """Whether it is known to be of its version's weights, and to count once.
+
+        Its stager may have missed the vote. A trainer's copy stands only for a score that never came.
+        """
+        if score.is_copy and score.version <= self.log_state.scored_at.get(score.trainer, -1):
+            return False
         digest = self.digest_on_record(score.version)
         return score.state == digest if digest else not score.is_unchecked
 

@@ -197,6 +197,7 @@ class LogState(Struct):
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
+    scored_at: dict[int, int] = field(default_factory=dict)  # by trainer: the last version that it scored
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
     undone: Undone = Undone()
     ensemble_ranks: int = 0  # as the feeders say
@@ -509,6 +510,9 @@ class LogState(Struct):
             keep_latest(self.named_scores, [(name, known.pooled(score) if known and is_same else score)])
 
     def _enter_score(self, score: Evaluated) -> None:
+        self.scored_at[score.trainer] = max(score.version, self.scored_at.pop(score.trainer, -1))
+        if len(self.scored_at) > MAX_TRAINERS_REMEMBERED:
+            del self.scored_at[next(iter(self.scored_at))]
         if score.comparison:
             self.grades.enter(score.version, score.comparison)
         if score.version in self.undone or not math.isfinite(score.loss):
