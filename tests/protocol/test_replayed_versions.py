@@ -101,7 +101,11 @@ def test_a_blow_in_the_middle_of_it_undoes_nothing(blow):
 
 @pytest.mark.parametrize(("load_s", "update_s"), [(4.0, 0.3), (12.0, 0.3), (0.0, 6.0)])
 def test_a_slow_one_is_waited_for_though_its_updates_come_a_few_at_a_time(load_s, update_s):
-    with patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4), story(homes=(0,)) as run:
+    with (
+        patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4),
+        patch("headrace.core.settings.memory_budget.JOINING_UPDATES", 4),
+        story(homes=(0,)) as run,
+    ):
         run.train(20)
         run.wait(2.5)
         run.kill("trainer-0")
