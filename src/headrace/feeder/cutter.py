@@ -72,6 +72,8 @@ class Arrays:
     def move_to(self, copy: "Arrays") -> None:
         """Whoever keeps a view of `fields` must look whether that is still the same list."""
         self.fields, self.ids, self.scalars = copy.fields, copy.ids, copy.scalars
+        for species, its_copy in zip(self.species, copy.species, strict=True):
+            species.move_to(its_copy)
 
 
 def _read_species(recipe: Recipe, box: Arrays, words: Iterator[int], data: Bytes) -> list[SpeciesBins]:

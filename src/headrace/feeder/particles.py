@@ -63,6 +63,10 @@ class SpeciesBins:
         self._stray = ""
         self._sorting = self._sort()
 
+    def move_to(self, copy: "SpeciesBins") -> None:
+        """The copy has the index as far as it is sorted. Rows that were taken share the list of fields."""
+        self._order, self._cells, self.fields[:] = copy._order, copy._cells, copy.fields
+
     def rows_in(self, corners: Indices) -> Generator[None, None, tuple[Indices, Array]]:
         """How many particles each tile has in this box, and their rows. Raises StrayParticle."""
         within = corners - self._origin

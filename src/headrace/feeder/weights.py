@@ -19,6 +19,8 @@ class PutWeights:
     def __init__(self, cut: Cut, put: PutId, data: Bytes) -> None:
         self.put, most = put, cut.max_weight.bit_length()
         self.classes = data[max(0, len(data) - aligned(put.count)) :][: put.count]
+        if cut.domain:  # its box may leave the ring before its samples are drawn
+            self.classes = self.classes.copy()
         self.counts: list[int] = np.bincount(self.classes, minlength=most).tolist()
         if len(self.classes) != put.count or len(self.counts) > most:
             raise ValueError("its weights make no sense")
