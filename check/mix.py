@@ -19,7 +19,7 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0, "fields": [],
+    "team": 0, "attached": 0, "fields": [], "rich": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -89,6 +89,8 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "pad_kb": r.choice([0, 0, 16, 64]) * (not calm),
         "interrupts": not calm and r.random() < 0.3,
     }
+    if seed % 20 == 4:  # a model of 9 MB, whose slices are lent, and moved and summed on threads
+        mix["rows"] = 24
     mix |= _ways_in(seed, mix) | changes
     mix.setdefault("step_s", 1.0 if mix["light"] else r.choice([0.04, 0.1]))
     if mix["calm"] and mix["light"]:  # about a fifth of what the trainers could take
@@ -162,6 +164,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "fields": _fields(seed),
+        "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "overflows": False,  # a step hook that the fault `weights_overflow` needs

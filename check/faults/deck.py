@@ -8,6 +8,7 @@ from check.cluster.cluster import Cluster
 from check.faults import (
     cards,
     disks,
+    forgets,
     grey,
     network,
     night,
@@ -134,6 +135,7 @@ ON_REQUEST: dict[str, dict[Fault, float]] = {
     | {samples.ended_with_the_leader: 1},
     "night": {night.all_hang: 1, night.notice: 1, night.nodes_gone_for_good: 1, night.keeper_replaced: 1}
     | {night.all_run_out_of_memory: 1, night.weights_overflow: 1},
+    "forgetting": {forgets.forget: 2, forgets.forget_and_retrain: 1},
 }
 
 

@@ -4,6 +4,7 @@ Dropping only the tiles at a seam would be a bias in space.
 """
 
 import math
+from collections.abc import Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -16,6 +17,14 @@ from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.joiner import JoinedState, LocalBox, TileJoiner, TilePatch
 from headrace.feeder.loans import Loans
+from headrace.feeder.particles import (
+    BorrowedRows,
+    LocalRows,
+    MeshCutter,
+    ParticleCutter,
+    ParticleSource,
+    no_rows,
+)
 from headrace.feeder.pieces import TilePiece, parts_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
 
@@ -44,6 +53,8 @@ class PutAssembly:
         self._boxes: dict[int, list[LocalBox]] = {step: [] for step in self.steps}
         self._patches: dict[int, list[TilePatch]] = {step: [] for step in self.steps}
         self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
+        self._particles: list[tuple[int, Box, int, ParticleSource]] = []  # with step, box and species
+        self._particle_bytes = 0  # that it has borrowed, and not yet been charged for
         self._cover = 1.0  # the least of the first step's boxes
         self._missing: dict[int, Indices] = {}  # by step: each tile's cells that no piece has yet
         self._signatures: dict[int, np.ndarray[tuple[int], np.dtype[np.uint64]]] = {}  # likewise
@@ -102,6 +113,7 @@ class PutAssembly:
             )
             parts = parts._replace(rows=rows.take(parts.rows))
             self._boxes[step].append(LocalBox(loan.copy.recipe, loan.arrays, parts))
+            self._particles += [(step, box, n, LocalRows(bins)) for n, bins in enumerate(loan.arrays.species)]
             np.subtract.at(self._missing[step], parts.rows, cells := parts.extent.prod(0))
             np.subtract.at(self._signatures[step], parts.rows, signatures(parts.at, parts.extent))
             self._count(step, int(cells.sum()))
@@ -149,7 +161,31 @@ class PutAssembly:
             patches.append(patch)
         return patches, at
 
-    def add(self, lent: LentBox, patches: list[TilePatch]) -> bool:
+    def unpack_particles(
+        self, lent: LentBox, rows: Indices, payload: Bytes, at: int
+    ) -> tuple[list[tuple[int, ParticleSource]], int]:
+        """Likewise. Each comes with its species."""
+        found: list[tuple[int, ParticleSource]] = []
+        for each in lent.particles:
+            tiles, counts = rows.take(np.frombuffer(each.rows, "<i8")), np.frombuffer(each.counts, "<i8")
+            fields = self.first.recipe.fields_of(each.species)
+            if not fields or len(tiles) != len(counts) or counts.min() < 0 or (np.diff(tiles) <= 0).any():
+                raise ValueError("its particles were not asked for")
+            starts, sent = np.append(0, counts.cumsum()), []
+            for field in fields:
+                sent.append(as_raw(np.ndarray((starts[-1], *field.shape), field.dtype, payload, at)))
+                at, self._particle_bytes = at + sent[-1].nbytes, self._particle_bytes + sent[-1].nbytes
+            found.append((each.species, BorrowedRows(tiles + self.held.priorities.start, starts, sent)))
+        return found, at
+
+    def take_particle_bytes(self) -> int:
+        """That it has borrowed since the last call."""
+        nbytes, self._particle_bytes = self._particle_bytes, 0
+        return nbytes
+
+    def add(
+        self, lent: LentBox, patches: list[TilePatch], particles: Sequence[tuple[int, ParticleSource]] = ()
+    ) -> bool:
         """All of one box's pieces. Returns whether it is new."""
         if (lent.step, lent.box) in self._have or self.refusal:
             return False
@@ -158,6 +194,7 @@ class PutAssembly:
             return True
         self._note_box(lent)
         self._patches[step] += patches
+        self._particles += [(step, lent.box, *each) for each in particles]
         cells = 0
         for rows, at, extent in (patch.piece for patch in patches):
             self._missing[step][rows] -= math.prod(extent)
@@ -197,7 +234,18 @@ class PutAssembly:
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
         recipe, scalars = self.first.recipe, [self._scalars[step][0] for step in self.steps]
         states = [JoinedState(recipe, self._boxes[step], self._patches[step]) for step in self.steps]
-        self.held.cut_with(TileJoiner(recipe, self.held.priorities.start, self.corners, states, scalars))
+        mesh = TileJoiner(recipe, self.held.priorities.start, self.corners, states, scalars)
+        self.held.cut_with(self._with_particles(mesh) if recipe.particles else mesh)
+
+    def _with_particles(self, mesh: MeshCutter) -> ParticleCutter:
+        recipe = self.first.recipe
+        species = range(len(recipe.cut.particles))
+        sources = {step: [[no_rows(recipe, number)] for number in species] for step in self.steps}
+        # By origin, so that the order does not depend on which lender answered first.
+        for step, _, number, source in sorted(self._particles, key=lambda each: each[1][1:]):
+            sources[step][number].append(source)
+        return ParticleCutter(recipe, mesh, list(sources.values()))
 
     def forget_pieces(self) -> None:
         self._boxes, self._patches, self._missing, self._signatures, self._have = {}, {}, {}, {}, set()
+        self._particles = []

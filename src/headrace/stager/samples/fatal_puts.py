@@ -47,6 +47,10 @@ class FatalPuts:
         self._cases: dict[PutId, _Case] = {}
         self.named: dict[PutId, None] = {}  # those of which samples were dropped for deaths, the latest last
 
+    @property
+    def has_cases(self) -> bool:
+        return bool(self._cases)
+
     def is_suspect(self, put: PutId) -> bool:
         return bool(self._cases) and put in self._cases and self._cases[put].is_suspect
 
@@ -54,6 +58,10 @@ class FatalPuts:
         """Whether its next trial should wait, and how many it has failed."""
         case = self._cases.get(put) or _Case()
         return case.waits(trainer), len(case.failed)
+
+    def has_failed(self, span: Span) -> bool:
+        """Whether that sample has had its trial, so that another death with it would show nothing."""
+        return span.put in self._cases and span.lo in self._cases[span.put].failed
 
     def is_fatal(self, put: PutId) -> bool:
         return self.is_suspect(put) and len(self._cases[put].failed) >= FATAL_TRIALS
