@@ -113,6 +113,6 @@ A script that had filled its GPU needs smaller batches, or `copy_on_host=True`. 
 
 ## What is left
 
-- A trainer that is alone makes 27 passes. Its repeat could read the copy and store nothing, in 4 passes in place of 16.
+- A trainer that is alone made 27 passes. Its repeat [now stores nothing](trainer-seconds.md), so it makes 16.
 - Python takes about 0.15 ms for each large tensor, while the memory is idle. Planning the step during the wait for the decision would hide two fifths of that.
 - A team, and any optimizer that the kernel lacks, still copy and digest the state in passes of their own.

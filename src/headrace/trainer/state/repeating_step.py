@@ -2,7 +2,7 @@
 
 A trainer that is alone confirms each version by going back to its copy and stepping again. For Adam that is
 16 passes over memory. But the kernel can read the copy, and only hash its result. Where that is the hash that
-the live tensor has, putting it back and stepping would change no bit. See journal/round-end.md.
+the live tensor has, putting it back and stepping would change no bit. See journal/trainer-seconds.md.
 """
 
 from collections import deque
