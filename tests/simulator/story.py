@@ -73,6 +73,7 @@ def simulate(
             result.violations = [(broken.promise, str(broken)) for broken in checks.violations()]
             totals = checks.ledger.totals()
             result.counts.update(totals["dropped"], used=totals["used"], open=totals["open"])
+            result.counts.update(undone=sum(not version.survives for version in checks.ledger.versions()))
             result.counts.update(held_out=totals["held_out"], scores=len(checks.ledger.held_out_losses()))
         except Broken as broken:
             result.violations = [(broken.promise, f"{broken} (at {world.now:.3f} s)")]
@@ -85,7 +86,6 @@ def simulate(
     result.fingerprint = world.events, truth.pointer.segment.digest if truth.pointer.segment else 0
     restores = sum(version.decision.restores is not None for version in truth.decided.values())
     result.counts.update(faults=faults.fired.total(), versions=len(truth.decided), restores=restores)
-    result.counts.update(undone=sum(not version.survives for version in truth.decided.values()))
     result.counts.update(terms=truth.pointer.term, seconds=round(world.now), events=world.events)
     missed = sum(version - 1 in truth.missed_on for version in truth.updates)
     result.counts.update(truth.counts, rounds=len(truth.updates), rounds_with_a_miss=missed)
