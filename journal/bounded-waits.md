@@ -29,6 +29,7 @@ That is the only kind of process that a keeper can give something which it could
 | Trap | Rule |
 |---|---|
 | A simulation's job waits hours for the training's | A launcher's processes never give up, as the launcher has its own limits. A feeder does not count while a rank is open. |
+| A follower waits through a requeue | It starts to count again if a launcher or a queued job is to go on. |
 | A suspended job | Looks are counted, and not seconds. |
 | A long outage of the keepers ends the only replica, which is why no limit was set before | A trainer first writes its version to a file. A team gathers it whole. |
 

@@ -58,6 +58,13 @@ def test_one_that_fails_never_raises_into_a_simulation_but_a_loop_is_told(unbegu
             list(follower)
 
 
+def test_one_that_finds_its_run_nowhere_gives_up(tmp_path, address, capfd):
+    create_run(tmp_path, {"run": {"keepers": [address], "give_up_s": 1}})
+    with headrace.follow(tmp_path) as follower, pytest.raises(headrace.HeadraceError, match="has ended"):
+        list(follower)
+    assert "Gave up after 1 s" in capfd.readouterr().err
+
+
 @pytest.mark.parametrize("has_weights", [False, True])
 def test_another_run_in_the_same_directory_is_followed_only_from_the_start(
     tmp_path, unbegun, address, has_weights

@@ -23,9 +23,9 @@ class RunPatience:
         self._limit_s = math.inf if JOINED_VARIABLE in os.environ else run.config.run.give_up_s
         self._waited_s = 0.0
 
-    def look(self, is_in_vain: bool) -> None:
-        """Call it every LOOK_EVERY_S. Only an unbroken row of looks in vain counts."""
-        self._waited_s = self._waited_s + LOOK_EVERY_S if is_in_vain else 0.0
+    def look(self, is_in_vain: bool, every_s: float = LOOK_EVERY_S) -> None:
+        """Only an unbroken row of looks in vain counts."""
+        self._waited_s = self._waited_s + every_s if is_in_vain else 0.0
 
     @property
     def is_over(self) -> bool:

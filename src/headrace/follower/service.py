@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from headrace.client.exits import is_being_reopened
 from headrace.client.outcome import outcome_of
+from headrace.client.patience import RunPatience
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
@@ -59,7 +60,7 @@ class FollowerService:
         self._data: Bytes | None = None
         self.host = RealHost(run)
         self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost, postbox)
-        self._began_at = self.host.now()
+        self._began_at, self._patience = self.host.now(), RunPatience(run)
         self._has_successor = self._is_looking = False
         self._scorer = new_id(self.host.random) if only_checkpoints else 0
         self._look(0)
@@ -158,6 +159,11 @@ class FollowerService:
         member, self._is_looking = self._member, False
         if found.is_other_run:
             return self.host.stop()  # the program starts another process, if it may
+        self._patience.look(found.trouble not in ("", NO_STAGER), LOOK_EVERY_S)
+        if self._patience.is_over:
+            if not self._outlasts_close():
+                self._patience.exit()
+            self._patience.look(is_in_vain=False)  # a launcher or a queued job is yet to go on with the run
         if found.donor:
             member.address = member.address or self.host.listen(
                 f"{found.own_host}:0", member, limit=MAX_LINKS
