@@ -2,9 +2,11 @@
 
 import os
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from torch import distributed, nn
+import torch
+from torch import Tensor, distributed, nn
 
 from benchmarks.harness.workload import Gloo
 
@@ -22,9 +24,41 @@ def wrap_in_ddp(model: nn.Module, settings: Gloo, meet: str, rank: int, size: in
     Call `choose_congestion_control` after the first step, when Gloo has made its links.
     """
     join_group(settings, meet, rank, size)
-    return nn.parallel.DistributedDataParallel(
+    ddp = nn.parallel.DistributedDataParallel(
         model, bucket_cap_mb=settings.bucket_mb, gradient_as_bucket_view=True, init_sync=False
     )
+    if settings.row:
+        sum_in_a_grid(ddp, settings.row, rank, size)
+    return ddp
+
+
+def sum_in_a_grid(ddp: nn.parallel.DistributedDataParallel, width: int, rank: int, size: int) -> None:
+    """Gloo's ring takes 2N hops, one after another. A grid takes about 2 sqrt(N), for the same bytes.
+
+    Each member of a row sums one part for it, sums that along its column, and hands it round the row.
+    """
+    first = rank - rank % width
+    row, column = (
+        distributed.new_group(list(ranks), use_local_synchronization=True)
+        for ranks in (range(first, first + width), range(rank % width, size, width))
+    )
+    worker = ThreadPoolExecutor(1)  # so that all take the buckets in one order
+
+    def mean(gradient: Tensor) -> Tensor:
+        parts = nn.functional.pad(gradient, (0, -len(gradient) % width))
+        received = torch.empty_like(parts)
+        distributed.all_to_all_single(received, parts, group=row)
+        own = received.view(width, -1).sum(0).div_(size)
+        distributed.all_reduce(own, group=column)
+        distributed.all_to_all_single(parts, own.repeat(width), group=row)
+        return parts[: len(gradient)]
+
+    def hook(_: None, bucket: distributed.GradBucket) -> torch.futures.Future[Tensor]:
+        done: torch.futures.Future[Tensor] = torch.futures.Future()
+        worker.submit(mean, bucket.buffer()).add_done_callback(lambda work: done.set_result(work.result()))
+        return done
+
+    ddp.register_comm_hook(None, hook)
 
 
 def choose_congestion_control(algorithm: str) -> None:

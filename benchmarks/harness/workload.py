@@ -123,6 +123,7 @@ class Gloo(Section, frozen=True):
     links: Count = 1  # how many times the network interface is named, each with links and threads of its own
     lazy_init: bool = True  # TORCH_GLOO_LAZY_INIT
     congestion_control: str = "cubic"
+    row: Count | None = None  # if given, rows of so many trainers sum first, and then columns: see gloo.py
 
 
 class Torchft(Section, frozen=True):

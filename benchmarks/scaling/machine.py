@@ -3,15 +3,18 @@
 It has a desk and a run directory of its own, and hears from no other machine. The first keeper's machine
 also follows the run's status. At the end every keeper's reads the ledger, so that the ledger itself need not
 travel. Every machine draws the same victims for the workload's pauses, and pauses those that are its own.
-The leader's machine kills its keeper, or traces the window, if it is asked to.
+The leader's machine kills its keeper, and a row's machines their processes, if they are asked to.
 """
 
 import argparse
 import os
+import random
+import socket
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -29,11 +32,10 @@ from benchmarks.harness.records import Desk, Ready, sleep_until
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
 from benchmarks.scaling import interference, peer
+from benchmarks.scaling.clocks import Clock, set_clock, tell_time
 from benchmarks.scaling.interference import Interference
 from benchmarks.scaling.peer import Command
-from headrace.core.settings.run import Run
 from headrace.ledger.source import MissingFile
-from headrace.watch import timeline
 
 ROOT = Path(__file__).parents[2]
 ROLES = ("keeper", "simulation", "training")
@@ -41,8 +43,8 @@ END_PATIENCE_S = 90.0
 STATUS_EVERY_S, RESTART_AFTER_S = 2.0, 0.5
 STOP_AFTER_S, DRAIN_S = 3.0, 10.0  # from the window's end, for a run that is not left to drain
 ASK_AHEAD_S = 1.0  # who leads
-MOST_TRACED_ROUNDS = 1000
-LOG_TAIL_BYTES = 20_000
+ASK_FOR_ROW_S = 1.0, 6.0  # before the window
+LOG_TAIL_BYTES = {"keeper": 1_000_000, "simulation": 4_000, "training": 20_000}
 
 
 class Report(Struct):
@@ -59,24 +61,37 @@ class Report(Struct):
     strikes: list[Strike] = []  # the workload's pauses of this machine's processes
     late: list[str] = []  # the ranks and trainers that were not ready when the window opened
     interference: Interference = msgspec.field(default_factory=Interference)
+    round_trip_s: float | None = None  # to the first keeper's machine, on whose clock `opens_at` then is
+    started_at: float = 0.0  # its processes
+    ended_at: dict[str, float] = {}
+
+
+def address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    return host, int(port)
 
 
 def commands(workload: Workload, desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
-    def verb(role: str, *arguments: str) -> Command:
-        return [sys.executable, "-m", "headrace", role, str(desk.run), *arguments], {}
+    def python(name: str, module: str) -> list[str]:
+        is_traced = options.role != "simulation" and not options.untraced
+        logbook = ["benchmarks.scaling.logbook", str(desk.directory / "logbooks"), name] if is_traced else []
+        return [sys.executable, "-m", *logbook, module]
+
+    def verb(name: str, *arguments: str) -> Command:
+        return [*python(name, "headrace"), name.rpartition("-")[0], str(desk.run), *arguments], {}
 
     def pair(service: str, user: str, number: int, **env: str) -> dict[str, Command]:
         node, name = f"{service}-{number}", f"{user}-{number}"
         module = "layered_trainer" if user == "trainer" and workload.training.layers else user
-        script = [sys.executable, "-m", f"benchmarks.harness.{module}", str(desk.directory), name]
+        script = [*python(name, f"benchmarks.harness.{module}"), str(desk.directory), name]
         return {
-            node: verb(service, "--node", node, *(["--host", options.host] if options.host else [])),
+            node: verb(node, "--node", node, *(["--host", options.host] if options.host else [])),
             name: (script, {"HEADRACE_RUN": str(desk.run), "HEADRACE_NODE": node, **env}),
         }
 
     index = options.index
     if options.role == "keeper":
-        return {f"keeper-{index}": verb("keeper", "--index", str(index))}
+        return {f"keeper-{index}": verb(f"keeper-{index}", "--index", str(index))}
     found, ranks = {}, workload.simulation.ranks
     if options.role == "training":
         for node in range(options.trainers)[index * options.nodes_a_machine :][: options.nodes_a_machine]:
@@ -93,6 +108,7 @@ class Processes:
     def __init__(self, commands: dict[str, Command], logs: Path) -> None:
         self._commands, self._logs = commands, logs
         self.starts = dict.fromkeys(commands, 0)
+        self.ended_at: dict[str, float] = {}
         self.running = {name: self._start(name) for name in commands}
 
     def pids(self) -> dict[str, int]:
@@ -107,6 +123,7 @@ class Processes:
                 self.running[name] = self._start(name)
             elif process.returncode is not None:
                 del self.running[name]
+                self.ended_at[name] = time.monotonic()
 
     def kill(self) -> None:
         for process in self.running.values():
@@ -182,18 +199,31 @@ def kill_if_leading(run: Path, index: int, processes: Processes, at: float, stri
     sleep_until(at - ASK_AHEAD_S)
     if headrace.status(run).get("keeper") == index:
         sleep_until(at)
-        keeper = psutil.Process(processes.pid(name := f"keeper-{index}"))
-        for process in [keeper, *keeper.children(recursive=True)]:
+        kill(processes, [f"keeper-{index}"], at, strikes)
+
+
+def kill_if_in_row(
+    run: Path, processes: Processes, opens_at: float, at: float, strikes: list[Strike]
+) -> None:
+    """The last row, with its trainers. The machines ask at scattered times, so as not to crowd the leader."""
+    sleep_until(opens_at - random.uniform(*ASK_FOR_ROW_S))
+    row = {member["name"] for member in headrace.status(run)["groups"][-1]}
+    sleep_until(at)
+    for stager in row & processes.starts.keys():
+        kill(processes, [stager, stager.replace("stager", "trainer")], at, strikes)
+
+
+def kill(processes: Processes, names: list[str], at: float, strikes: list[Strike]) -> None:
+    """Their children die with them. `Processes` starts them again."""
+    for victim in [psutil.Process(processes.pid(name)) for name in names]:
+        for process in [victim, *victim.children(recursive=True)]:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
-        strikes.append(Strike("kill", [name], at, time.monotonic()))
+    strikes.append(Strike("kill", names, at, time.monotonic()))
 
 
-def trace_if_leading(run: Path, index: int, opens_at: float, seconds: float, traces: list[bytes]) -> None:
-    """A recording is on the leader's clock, so only the leader's machine can place it in the window."""
-    sleep_until(opens_at)
-    if headrace.status(run).get("keeper") == index:
-        traces.append(msgspec.msgpack.encode(timeline.record(Run.open(run), MOST_TRACED_ROUNDS, seconds)))
+def in_background(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
 def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, Any]:
@@ -205,29 +235,27 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
     desk, logs = Desk(options.directory.resolve()), options.directory / "logs"
     desk.set_up(workload)
     logs.mkdir()
+    (logbooks := desk.directory / "logbooks").mkdir()
     desk.announce(opens_at := options.start - time.time() + time.monotonic())
-    closes_at, statuses, late = opens_at + workload.seconds, [], []
+    closes_at, statuses, late, clock = opens_at + workload.seconds, [], [], Clock(opens_at)
     if ours:
         write_settings(workload, desk.run, options.keepers, options.start)
+        in_background(set_clock, address(options.keepers[0]), clock)
     if (options.role, options.index) == ("keeper", 0):
-        threading.Thread(target=follow_status, args=(desk.run, opens_at, statuses), daemon=True).start()
+        in_background(tell_time, address(options.keepers[0]), opens_at)
+        in_background(follow_status, desk.run, opens_at, statuses)
         if workload.training.layers:
-            threading.Thread(target=stop_early, args=(desk.run, closes_at), daemon=True).start()
+            in_background(stop_early, desk.run, closes_at)
 
+    started_at = time.monotonic()
     processes = Processes(commands(workload, desk, options) if ours else peer.prepare(desk, options), logs)
-    saboteur, traces = Saboteur(workload, processes), []
-    if options.role == "keeper" and options.kill_leader_at_s is not None:
-        arguments = (
-            desk.run,
-            options.index,
-            processes,
-            opens_at + options.kill_leader_at_s,
-            saboteur.strikes,
-        )
-        threading.Thread(target=kill_if_leading, args=arguments, daemon=True).start()
-    if options.role == "keeper" and options.trace:
-        arguments = (desk.run, options.index, opens_at, workload.seconds, traces)
-        threading.Thread(target=trace_if_leading, args=arguments, daemon=True).start()
+    saboteur = Saboteur(workload, processes)
+    if options.role == "keeper" and (at_s := options.kill_leader_at_s) is not None:
+        in_background(kill_if_leading, desk.run, options.index, processes, opens_at + at_s, saboteur.strikes)
+    if options.role == "training" and (at_s := options.kill_row_at_s) is not None:
+        in_background(kill_if_in_row, desk.run, processes, opens_at, opens_at + at_s, saboteur.strikes)
+
+    interface = peer.interface_of(options.host or socket.gethostname())
 
     def play_window() -> None:
         sleep_until(opens_at)
@@ -238,25 +266,32 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
         saboteur.play(opens_at)
 
     try:
-        threading.Thread(target=play_window, daemon=True).start()
-        with Watcher(processes.pids) as watcher, interference.recording() as interfered:
+        in_background(play_window)
+        with Watcher(processes.pids) as watcher, interference.recording(interface) as interfered:
             error = (see_headrace_out if ours else see_peer_out)(processes, closes_at)
     finally:
         processes.kill()
 
     sweeps = [{k: dict(v) if isinstance(v, dict) else v for k, v in vars(s).items()} for s in watcher.sweeps]
-    report = Report(options.role, options.index, opens_at, error, processes.starts, sweeps, statuses)
+    report = Report(options.role, options.index, clock.opens_at, error, processes.starts, sweeps, statuses)
     report.system, report.late, report.interference = options.system, late, interfered
+    report.round_trip_s, report.started_at, report.ended_at = (
+        clock.round_trip_s,
+        started_at,
+        processes.ended_at,
+    )
     report.strikes = [strike for strike in saboteur.strikes if set(strike.names) & set(processes.starts)]
     options.records.mkdir(parents=True, exist_ok=True)
     with ZipFile(options.records / f"{options.role}-{options.index}.zip", "w", ZIP_LZMA) as archive:
         archive.writestr("report", msgspec.msgpack.encode(report))
-        for path in [desk.directory / "workload.json", *(desk.directory / "notebooks").iterdir()]:
+        for path in [
+            desk.directory / "workload.json",
+            *(desk.directory / "notebooks").iterdir(),
+            *logbooks.iterdir(),
+        ]:
             archive.write(path, path.relative_to(desk.directory))
-        for trace in traces:
-            archive.writestr("trace", trace)
         for path in logs.iterdir():
-            archive.writestr(f"logs/{path.name}", path.read_bytes()[-LOG_TAIL_BYTES:])
+            archive.writestr(f"logs/{path.name}", path.read_bytes()[-LOG_TAIL_BYTES[options.role] :])
         if options.role == "keeper":
             with suppress(MissingFile):  # only two of three keepers need have the last checkpoint
                 pack_claims(archive, desk, workload)

@@ -9,8 +9,9 @@ within a few tens of milliseconds.
 Before the run, and before any link is spoilt on purpose, run `links` on each training machine. With its files
 `judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py.
 
-With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload with
-one simulation machine, such as machines.toml. `compare` judges a run of each system, and gives their ratio.
+With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload. Each
+simulation machine then feeds only its own *cohort* of trainers: the first feeds the first few, and so on.
+`compare` judges a run of each system, and gives their ratio.
 """
 
 import argparse
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.scaling.links import measure_link
-from benchmarks.scaling.machine import ROLES, run_machine
+from benchmarks.scaling.machine import ROLES, address, run_machine
 
 
 def sized(options: argparse.Namespace) -> Workload:
@@ -30,8 +31,10 @@ def sized(options: argparse.Namespace) -> Workload:
     trainer_options = workload.training.trainer_options | parse_options(options.trainer_options)
     if any((fault.action, fault.role) != ("pause", "node") for fault in workload.faults):
         raise SystemExit("Give a workload whose only faults are pauses of nodes.")
-    if options.system == "peer" and not (workload.training.layers and feeders <= options.feeders_a_machine):
-        raise SystemExit("Give the peer a layered workload whose ranks fit one machine.")
+    if options.system == "peer" and not workload.training.layers:
+        raise SystemExit("Give the peer a layered workload.")
+    if options.system == "peer" and options.trainers % -(-feeders // options.feeders_a_machine):
+        raise SystemExit("Give the peer as many trainers for each simulation machine.")
     if options.system == "peer" and options.nodes_a_machine > 1:
         raise SystemExit("Give the peer a machine for each trainer.")
     return replace(
@@ -49,11 +52,6 @@ def sized(options: argparse.Namespace) -> Workload:
             trainer_options=trainer_options,
         ),
     )
-
-
-def address(text: str) -> tuple[str, int]:
-    host, _, port = text.rpartition(":")
-    return host, int(port)
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -78,7 +76,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     machine.add_argument("--feeders-a-machine", type=int, default=32, help="each with its rank")
     machine.add_argument("--parameters", type=int, help="another size of model")
     machine.add_argument("--kill-leader-at-s", type=float, help="from the window's opening")
-    machine.add_argument("--trace", action="store_true", help="record every round, which slows them a little")
+    machine.add_argument("--kill-row-at-s", type=float, help="likewise: one row's stagers and trainers")
+    machine.add_argument("--untraced", action="store_true", help="keep no logbooks, and so make no table")
     machine.add_argument(
         "--keepers", type=lambda text: text.split(","), required=True, metavar="HOST:PORT,..."
     )
@@ -95,7 +94,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
         "--relay",
         type=address,
         metavar="HOST:PORT",
-        help="for the peer: a free port on the simulation machine",
+        help="for the peer: a free port on this cohort's simulation machine",
     )
     for flag, meaning in {
         "--trainer-options": "more arguments for a layered workload's Trainer, with values as in TOML",

@@ -1,8 +1,8 @@
 """What SST into DDP needs to run on machines that share no file system.
 
 On one machine, a reader finds each stream by its contact file, and learns from shared counters how many
-pieces each rank has published (see sst/loader.py). Here the one simulation machine serves both over TCP, and
-each training machine keeps a copy on its own desk. So the peer's ranks, loaders and trainers run unchanged.
+pieces each rank has published (see sst/loader.py). Here each simulation machine serves both over TCP, and its
+cohort's training machines keep copies on their own desks. So the peer's processes run unchanged.
 """
 
 import argparse
@@ -33,17 +33,21 @@ def prepare(desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
     workload, interface = desk.workload(), interface_of(options.host or socket.gethostname())
     tuning = Tuning.parse([f"NetworkInterface={interface}", *options.sst], piece_kb=workload.peer.piece_kb)
     tuning.meet = f"tcp://{options.meet}"
+    trainers, ranks = workload.training.trainers, workload.simulation.ranks
+    tuning.cohorts = -(-ranks // options.feeders_a_machine)
     tuning.write(desk)
-    trainers = workload.training.trainers
+    readers = trainers // tuning.cohorts
     if options.role == "simulation":
-        names, place = [f"rank-{rank}" for rank in range(workload.simulation.ranks)], trainers
+        own = tuning.cohort_of(options.index, tuning.cohorts, ranks)
+        names, place = [f"rank-{rank}" for rank in own], readers
         listener = socket.create_server(("", options.relay[1]), backlog=trainers)
-        threading.Thread(target=serve_streams, args=(desk, listener), daemon=True).start()
+        threading.Thread(target=serve_streams, args=(desk, own, listener), daemon=True).start()
     else:
-        names, place = [f"trainer-{options.index}"], options.index
+        own = tuning.cohort_of(options.index, trainers, ranks)
+        names, place = [f"trainer-{options.index}"], options.index % readers
         for name in "pids", "opened":  # this machine's loader has no other to take turns with
             desk.counters(name, trainers).fill(1)
-        threading.Thread(target=mirror_streams, args=(desk, options.relay), daemon=True).start()
+        threading.Thread(target=mirror_streams, args=(desk, own, options.relay), daemon=True).start()
     advance_pids(place)
     env = ENVIRONMENT | {"GLOO_SOCKET_IFNAME": interface}
     script = [sys.executable, "-m", "benchmarks.sst.roles", str(desk.directory)]
@@ -67,7 +71,7 @@ def advance_pids(place: int) -> None:
     """
     first = FIRST_PID + place * PID_RANGE
     if first + PID_RANGE > MOST_PIDS:
-        raise SystemExit("Give the peer at most 72 trainers: there are no process ids for more.")
+        raise SystemExit("Give the peer at most 72 trainers in a cohort: there are no process ids for more.")
     while True:
         thread = threading.Thread()
         thread.start()
@@ -76,14 +80,13 @@ def advance_pids(place: int) -> None:
             return
 
 
-def serve_streams(desk: Desk, listener: socket.socket) -> None:
+def serve_streams(desk: Desk, ranks: range, listener: socket.socket) -> None:
     """Send each machine that connects the contact files, and then the counters whenever they change."""
-    ranks = desk.workload().simulation.ranks
-    published = desk.counters("published", ranks)
+    published = _published(desk, ranks)
 
     def serve(connection: Connection) -> None:
-        await_stream(desk, ranks - 1)  # the ranks open their streams in order
-        files = [(desk.directory / f"stream-{rank}.sst").read_bytes() for rank in range(ranks)]
+        await_stream(desk, ranks[-1])  # the ranks open their streams in order
+        files = [(desk.directory / f"stream-{rank}.sst").read_bytes() for rank in ranks]
         with connection, suppress(OSError):
             connection.send_bytes(msgspec.msgpack.encode(files))
             sent = b""
@@ -98,16 +101,21 @@ def serve_streams(desk: Desk, listener: socket.socket) -> None:
         threading.Thread(target=serve, args=(Connection(sock.detach()),), daemon=True).start()
 
 
-def mirror_streams(desk: Desk, relay: Address) -> None:
+def mirror_streams(desk: Desk, ranks: range, relay: Address) -> None:
     """Keep this desk's contact files and counters like the simulation machine's, until that one ends."""
-    published = desk.counters("published", desk.workload().simulation.ranks)
+    published = _published(desk, ranks)
     with _dial(relay) as connection, suppress(EOFError, ConnectionError):
-        for rank, contact in enumerate(msgspec.msgpack.decode(connection.recv_bytes(), type=list[bytes])):
+        contacts = msgspec.msgpack.decode(connection.recv_bytes(), type=list[bytes])
+        for rank, contact in zip(ranks, contacts, strict=True):
             draft = desk.directory / "contact.draft"
             draft.write_bytes(contact)
             draft.rename(desk.directory / f"stream-{rank}.sst")
         while True:
             published[:] = np.frombuffer(connection.recv_bytes(), np.int64)
+
+
+def _published(desk: Desk, ranks: range) -> np.ndarray:
+    return desk.counters("published", desk.workload().simulation.ranks)[ranks.start : ranks.stop]
 
 
 def _dial(address: Address) -> Connection:

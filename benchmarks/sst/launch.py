@@ -33,6 +33,12 @@ class Tuning(msgspec.Struct):
     piece_kb: int = 4096
     parameters: dict[str, str] = {}  # SST's own, over those in `for_engine`
     meet: str = ""  # the URL at which a layered workload's trainers meet; by default, a file on the desk
+    cohorts: int = 1  # ranks feed only the trainers of their own, so that streams do not grow as N squared
+
+    def cohort_of(self, number: int, among: int, count: int) -> range:
+        """Of `count` ranks or trainers, those in the cohort that has this `number` `among` so many."""
+        cohort, each = number * self.cohorts // among, count // self.cohorts
+        return range(cohort * each, (cohort + 1) * each)
 
     def for_engine(self) -> dict[str, str]:
         usual = {

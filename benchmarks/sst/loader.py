@@ -134,13 +134,15 @@ def _load(desk: Desk, number: int, slots: Bytes, pipe: Connection) -> None:
     slots.fill(0)
     pids, opened = (desk.counters(name, workload.training.trainers) for name in ("pids", "opened"))
     pids[number] = os.getpid()
-    await_stream(desk, workload.simulation.ranks - 1)
+    tuning = Tuning.at(desk)
+    ranks = tuning.cohort_of(number, workload.training.trainers, workload.simulation.ranks)
+    await_stream(desk, ranks[-1])
     while not (pids.all() and opened[pids < os.getpid()].all()):  # see await_stream
         time.sleep(0.01)
-    for rank in range(workload.simulation.ranks):
+    for rank in ranks:
         io = library.DeclareIO(f"rank-{rank}")
         io.SetEngine("SST")
-        io.SetParameters(Tuning.at(desk).for_engine())
+        io.SetParameters(tuning.for_engine())
         streams.append((io, io.Open(str(desk.directory / f"stream-{rank}"), adios.Mode.Read)))
         opened[number] = 1
     pipe.send(None)
@@ -151,10 +153,11 @@ def _load(desk: Desk, number: int, slots: Bytes, pipe: Connection) -> None:
             pipe.send((slot, _fill(workload, *buffer.draw(), slots[slot])))
 
     # Asking SST whether a step is there, with a timeout of 0, can hang. So the writers tell us for free.
-    published, taken = desk.counters("published", len(streams)), np.zeros(len(streams), np.int64)
+    published = desk.counters("published", workload.simulation.ranks)[ranks.start : ranks.stop]
+    readers, taken = workload.training.trainers // tuning.cohorts, np.zeros(len(streams), np.int64)
     while True:
         fill_batches()
-        due = np.flatnonzero(published // workload.training.trainers > taken).tolist()
+        due = np.flatnonzero(published // readers > taken).tolist()
         if not due:
             pipe.poll(IDLE_S) if buffer.has_batch else time.sleep(IDLE_S)
         for rank in random.sample(due, len(due)):

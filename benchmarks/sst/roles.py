@@ -10,6 +10,7 @@ import numpy as np
 from benchmarks.harness.rank import Stopwatch
 from benchmarks.harness.records import Delivery, Desk, Problem, Ready, Stepped, Weights, sleep_until
 from benchmarks.harness.samples import Contents, Source, Verifier
+from benchmarks.sst.launch import Tuning
 from benchmarks.sst.loader import Loader
 from benchmarks.sst.writer import Writer
 
@@ -23,7 +24,9 @@ def simulate(desk: Desk, name: str, rank: int) -> None:
         with source.put(0, kind, count):
             pass  # allocates the arrays
     # It is told the keep rate that Headrace has to find out: all that the trainers could ever take.
-    share = min(1.0, workload.capacity_bytes_s * workload.simulation.step_s / workload.step_bytes)
+    share = workload.capacity_bytes_s * workload.simulation.step_s / workload.step_bytes
+    ranks, loads = workload.simulation.ranks, workload.counts(0).sum(1)
+    share = min(1.0, share * (loads.mean() / loads[Tuning.at(desk).cohort_of(rank, ranks, ranks)].mean()))
     writer = Writer(desk, rank, QUEUED_STEPS * share * first_counts.sum() * workload.sample_bytes)
     notebook.write(Ready(rank))
     opens_at = desk.await_announcement()

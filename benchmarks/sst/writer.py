@@ -16,7 +16,11 @@ class Writer:
     def __init__(self, desk: Desk, rank: int, queued_bytes: float) -> None:
         """Returns once every reader has connected."""
         workload, tuning = desk.workload(), Tuning.at(desk)
-        self._kinds, self._rank, self._readers = workload.kinds, rank, workload.training.trainers
+        self._kinds, self._rank, self._readers = (
+            workload.kinds,
+            rank,
+            workload.training.trainers // tuning.cohorts,
+        )
         self._random = np.random.default_rng([workload.seed, rank])
         # Small enough, too, that a step reaches every reader.
         step_samples = int(workload.counts(0)[rank].sum())
@@ -25,7 +29,7 @@ class Writer:
         self._room = np.ones(most_bytes(self._kinds, self._piece_samples), np.uint8)
         self._published = desk.counters("published", workload.simulation.ranks)
         warm_heap(queued_bytes)
-        if rank:
+        if rank > tuning.cohort_of(rank, workload.simulation.ranks, workload.simulation.ranks).start:
             await_stream(desk, rank - 1)
         self._adios = adios.ADIOS()
         self._io = io = self._adios.DeclareIO("samples")

@@ -15,8 +15,12 @@ def test_a_training_machine_gets_the_contact_files_and_follows_the_counters(tmp_
     for desk in simulation, training:
         desk.set_up(workload)
     listener = socket.create_server(("127.0.0.1", 0))
-    threading.Thread(target=peer.serve_streams, args=(simulation, listener), daemon=True).start()
-    threading.Thread(target=peer.mirror_streams, args=(training, listener.getsockname()), daemon=True).start()
+    threading.Thread(
+        target=peer.serve_streams, args=(simulation, range(ranks), listener), daemon=True
+    ).start()
+    threading.Thread(
+        target=peer.mirror_streams, args=(training, range(ranks), listener.getsockname()), daemon=True
+    ).start()
     for rank in range(ranks):
         draft = simulation.directory / "draft"
         draft.write_text(f"contact {rank}")
