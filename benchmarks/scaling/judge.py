@@ -7,7 +7,6 @@ none of that counts as goodput.
 
 import dataclasses
 import json
-import tempfile
 import zipfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -22,59 +21,16 @@ from msgspec.structs import replace
 
 from benchmarks.harness import figures
 from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
-from benchmarks.harness.faults import Strike
 from benchmarks.harness.layered import BACKWARD_SHARE
-from benchmarks.harness.records import Desk, Record
-from benchmarks.harness.watcher import Sweep
 from benchmarks.harness.workload import MB, Peer, Workload
+from benchmarks.scaling.archive import Machine, read_machines
 from benchmarks.scaling.links import read_links
-from benchmarks.scaling.machine import ROLES, Report
 from benchmarks.scaling.yardstick import SMALL_GRID, Exchange, yardstick
 from benchmarks.sst.goodput import summarize as summarize_peer
 from check.judge.measured import failures
 from headrace.ledger.history import VersionInfo
 
-TIMES = {"began", "ended", "asked", "served", "offered", "time"}  # the fields of records that are moments
 GAPS_LISTED = 5
-FROZEN_S = 1.5  # a machine whose watcher missed this long was paused
-
-
-class Machine:
-    def __init__(self, path: Path) -> None:
-        with ZipFile(path) as archive, tempfile.TemporaryDirectory() as scratch:
-            self.report = report = msgspec.msgpack.decode(archive.read("report"), type=Report)
-            (Path(scratch) / "notebooks").mkdir()
-            archive.extractall(scratch)
-            desk = Desk(Path(scratch))
-            self.workload = desk.workload()
-            self.notebooks: Notebooks = [(n, list(map(self._shift, own))) for n, own in desk.notebooks()]
-        self.sweeps = [
-            Sweep(
-                sweep["time"] - report.opens_at,
-                sweep["machine_cpu_s"],
-                *(Counter(sweep[name]) for name in ("sockets", "memory", "cpu_s")),
-            )
-            for sweep in report.sweeps
-        ]
-
-    def strikes(self) -> Iterator[Strike]:
-        """Its own, and pauses of the whole machine from outside."""
-        for strike in self.report.strikes:
-            began, ended = (moment - self.report.opens_at for moment in (strike.began, strike.ended))
-            yield dataclasses.replace(strike, began=began, ended=ended)
-        for before, after in pairwise(self.sweeps):
-            if after.time - before.time > FROZEN_S and 0 < before.time < self.workload.seconds:
-                yield Strike("pause", list(self.report.starts), before.time, after.time)
-
-    def cores(self) -> dict[str, float]:
-        """Busy on average in the window, by role. "machine" includes the kernel's work for the network."""
-        first, last = (min(self.sweeps, key=lambda s: abs(s.time - at)) for at in (0, self.workload.seconds))
-        spent = {**(last.cpu_s - first.cpu_s), "machine": last.machine_cpu_s - first.machine_cpu_s}
-        return {role: seconds / (last.time - first.time) for role, seconds in spent.items()}
-
-    def _shift(self, record: Record) -> Record:
-        moments = TIMES.intersection(record.__struct_fields__)
-        return replace(record, **{name: getattr(record, name) - self.report.opens_at for name in moments})
 
 
 def read_claims(records: Path) -> Claims:
@@ -150,7 +106,7 @@ def round_figures(evidence: Evidence) -> dict[str, list[float]]:
 
 def longest_gaps(evidence: Evidence, machines: list[Machine]) -> list[dict[str, float]]:
     """Each with what the machines did meanwhile: the longest stall of a core, and TCP's timeouts."""
-    seen = [machine.report.interference.shifted(-machine.report.opens_at) for machine in machines]
+    seen = [machine.interference for machine in machines]
     stalls, timeouts = [s for own in seen for s in own.stalls], [t for own in seen for t in own.timeouts]
     gaps = sorted(pairwise(figures.version_times(evidence).tolist()), key=lambda gap: gap[0] - gap[1])
     return [
@@ -275,7 +231,7 @@ def compare(our_records: Path, peer_records: Path) -> dict[str, Any]:
 
 
 def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str, Any]:
-    machines = {role: [Machine(path) for path in records.glob(f"{role}-*.zip")] for role in ROLES}
+    machines = read_machines(records)
     everyone = [machine for some in machines.values() for machine in some]
     workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
     if everyone[0].report.system == "peer":
