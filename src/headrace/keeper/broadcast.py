@@ -204,7 +204,7 @@ class Broadcaster(Receiver):
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
-        terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s)
+        terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s, rounds.slow_nodes.queue_s)
         packs_rows = membership.is_large and commit_log.log_state.phase is Phase.RUNNING
         has_replica = not rounds.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land

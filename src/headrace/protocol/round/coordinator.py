@@ -528,7 +528,7 @@ class Coordinator:
         sum can be made, giving up for each would never end the round. Nor does it give up before a slice
         would be late, since on crowded links a healthy stager's answers stand in the same queues.
         """
-        if not (planned := self.round.planned):
+        if not (planned := self.round.planned) or self.routes is None:
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
         silent = planned.needs & membership.silent(now)
@@ -536,6 +536,8 @@ class Coordinator:
         # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
+        if silent and self._waiting.is_redoing(planned, self.routes, self.slow_nodes.queue_s, now):
+            return silent - membership.silent(now, longest_s)
         if wasted_s <= membership.patience_s:
             return set()
         return silent - membership.silent(now, min(wasted_s, longest_s))

@@ -6,10 +6,12 @@ from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
 
+from headrace.core.layout import Routes
 from headrace.core.messages import Announcement, Status
 from headrace.protocol.round.heavy import HeavyBatches
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
 from headrace.protocol.round.strikes import SLIP_SHARE, STRIKE_COST, latest_worthwhile
+from headrace.protocol.round.sum_times import SumTimes
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
@@ -32,11 +34,15 @@ class RoundHistory:
     extensions: Extensions = field(default_factory=Extensions)
     last_chances: LastChances = field(default_factory=LastChances)
     lateness: Lateness = field(default_factory=Lateness)
-    timed_redo_s: float = 0.0
+    sums: SumTimes = field(default_factory=SumTimes)
 
-    def redo_s(self, survey: Surveyed) -> float:
+    def redo_s(self, routes: Routes) -> float:
         """What summing again costs, once every slice is with its owner."""
-        return self.timed_redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
+        return self.sums.redo_s(routes.model.nbytes / GUESSED_BYTES_PER_S)
+
+    def hidden_s(self, survey: Surveyed) -> float:
+        """For how long a new plan can wait for its last gradient, and be done no later for that."""
+        return max(0.0, self.redo_s(survey.routes) - self.sums.end_s)
 
 
 class RoundDeadline:
@@ -85,11 +91,8 @@ class RoundDeadline:
         is_heavy = any(now < until for until in self._heavy.awaited_until.values())
         return now - planned.at > 2 * (self.compute_s + self._grace_s) and not is_heavy
 
-    def end(self, survey: Surveyed, planned: Planned, now: float) -> None:
-        history = self._history
-        if planned.is_redo:  # one that met a pause must not make every later round wait
-            history.timed_redo_s = min(now - planned.at, 2 * history.redo_s(survey))
-        history.extensions.note_used(self._base, self._extended_s.keys(), now)
+    def end(self, now: float) -> None:
+        self._history.extensions.note_used(self._base, self._extended_s.keys(), now)
 
     def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
         computes_s = [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
@@ -100,7 +103,9 @@ class RoundDeadline:
         self.compute_s = min(computes_s) if is_uneven else statistics.median(computes_s)
         self._usual = statistics.median_low if is_uneven else statistics.median_high
         # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
-        least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
+        least_s = max(
+            self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey.routes), self.compute_s)
+        )
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
         self._missing_rounds = [status for row in survey.rows for status in row.missing_rounds]
         for gradients in (status.gradients for status in self._missing_rounds):
@@ -159,7 +164,9 @@ class RoundDeadline:
             return planned.partials.keys() - struck
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
         # Adding one wastes the sums made so far.
-        worth = planned.progress * self._history.redo_s(survey) <= max(gain_s, self._least_grace_s)
+        hidden_s = self._history.hidden_s(survey)
+        ends_at = max(now, (self._usual_due_at or now) + self._spread_s, planned.at + hidden_s)
+        worth = now + hidden_s - ends_at <= max(gain_s, self._least_grace_s)
         worth |= not struck.isdisjoint(planned.partials)  # they are wasted anyway
         worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
         return planned.partials.keys() - struck | (newcomers if worth else set())
@@ -175,7 +182,7 @@ class RoundDeadline:
         # If most have slipped, nobody is late.
         usual_at = self._usual([*comes_at.values(), *[now] * len(candidates.sealed)])
         ends_at = max(self._usual_due_at, usual_at) + self._spread_s
-        redone_at = now + (planned.progress * self._history.redo_s(survey) if planned else 0.0)
+        redone_at = now + (self._history.hidden_s(survey) if planned else 0.0)
         free_until = max(ends_at, redone_at)
         spared = self._owed.union(p for p, until in self._heavy.awaited_until.items() if now < until)
         late = {
@@ -230,7 +237,7 @@ class RoundDeadline:
             max(least_s, STEP_SHARE * self.compute_s, 1e-3),
             self.compute_s + now - self._first_at,
         )
-        redo_s = self._history.redo_s(survey)
+        redo_s = self._history.redo_s(survey.routes)
         if self._history.lateness.is_worth_waiting(stragglers, self.submitted, round_s, redo_s, step_s):
             return min(now + step_s / 2, latest_at)
         return now

@@ -59,6 +59,7 @@ class Round:
         self.base, self._term, self._attempts, self._waiting = base, term, attempts, waiting
         self.phase = RoundPhase.COLLECTING
         self.planned: Planned | None = None
+        self._has_planned = False
         self._closed_at = math.inf  # the first time
         self._sealed: list[PartialSum] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its gradients up to this one never count
@@ -235,7 +236,7 @@ class Round:
             [Plan(attempt, groups, own) for own in by_group],
             routes.owners | set(partials.values()),
         )
-        is_redo = self.planned is not None and wanted <= candidates.sealed.keys()
+        is_redo, self._has_planned = self._has_planned, True
         self.planned = Planned(attempt, now, partials, plans, needs, Copies(routes), is_redo)
         return [Broadcast()]
 

@@ -64,5 +64,5 @@ class Planned:
     plans: list[Plan]  # one for each group
     needs: set[int]  # contributors and owners
     copies: Copies
-    is_redo: bool  # everything was sealed when it was planned
+    is_redo: bool  # the round has had another
     progress: float = 0.0  # the share of the vector that all of its partial sums have streamed

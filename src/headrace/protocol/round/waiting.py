@@ -11,6 +11,7 @@ The round (round.py) and the coordinator ask, and stay safe whatever the answers
 import math
 from collections import deque
 
+from headrace.core.layout import Routes
 from headrace.core.messages import Status
 from headrace.protocol.round.deadline import PlanChoice, RoundDeadline, RoundHistory
 from headrace.protocol.round.pacing import Majority
@@ -58,7 +59,8 @@ class Waiting:
     def note_proposal(self, survey: Surveyed, planned: Planned, now: float) -> None:
         self._gradients_seen = {s: count for s, count in self._gradients_seen.items() if s in survey.members}
         self._summings_s.append(now - self._closed_at)
-        self._deadline.end(survey, planned, now)
+        self._history.sums.note_result(planned, self._closed_at, now)
+        self._deadline.end(now)
 
     # What to do.
 
@@ -86,6 +88,13 @@ class Waiting:
         """Whether new routes would waste nothing, or this plan has kept newcomers out for long enough."""
         is_early = not planned.progress and len(planned.partials) < MANY_PARTIALS
         return is_early or self._deadline.is_stale(planned, now)
+
+    def is_redoing(self, planned: Planned, routes: Routes, queue_s: float, now: float) -> bool:
+        """Whether the links may still be full of the slices that this plan has had sent again.
+
+        Pulses and answers stand behind those. To give up whoever seems silent would fill the links once more.
+        """
+        return planned.is_redo and now < planned.at + max(self._history.redo_s(routes), queue_s)
 
     def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the plan waits for nothing but the network."""

@@ -254,8 +254,8 @@ class Membership:
     def _sent_before(self, horizon: float) -> float:
         return next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
 
-    def pulse_s(self, round_s: float) -> float:
-        return self._vigilance.pulse_s(round_s, self.answer_s)
+    def pulse_s(self, round_s: float, queue_s: float) -> float:
+        return self._vigilance.pulse_s(round_s, max(self.answer_s, queue_s))
 
     def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """Those of them that have answered this leader before."""

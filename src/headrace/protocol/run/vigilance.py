@@ -30,9 +30,9 @@ class Vigilance:
     def haste(self) -> int:
         return HASTE if self._pauses >= ALERT_FROM else 1
 
-    def pulse_s(self, round_s: float, answer_s: float) -> float:
-        """The time between pulses, or 0 for none."""
-        return max(LEAST_PULSE_S, PULSE_SHARE * round_s, answer_s / 2) if self.haste > 1 else 0.0
+    def pulse_s(self, round_s: float, delay_s: float) -> float:
+        """The time between pulses, or 0 for none. A healthy link may hold one up for `delay_s`."""
+        return max(LEAST_PULSE_S, PULSE_SHARE * round_s, delay_s / MISSED_PULSES) if self.haste > 1 else 0.0
 
     def heeds(self, stager: int) -> bool:
         """Call with each accusation."""
