@@ -9,7 +9,7 @@ import dataclasses
 import json
 import zipfile
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -23,8 +23,9 @@ from benchmarks.harness import figures
 from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
 from benchmarks.harness.layered import BACKWARD_SHARE
 from benchmarks.harness.workload import MB, Peer, Workload
+from benchmarks.scaling import table
 from benchmarks.scaling.archive import Machine, read_machines
-from benchmarks.scaling.links import read_links
+from benchmarks.scaling.links import read_hardware, read_links
 from benchmarks.scaling.yardstick import SMALL_GRID, Exchange, yardstick
 from benchmarks.sst.goodput import summarize as summarize_peer
 from check.judge.measured import failures
@@ -120,12 +121,16 @@ def longest_gaps(evidence: Evidence, machines: list[Machine]) -> list[dict[str, 
     ]
 
 
+def version_time_s(times: Sequence[float], closes_at: float) -> float:
+    return float(max(np.diff(times).mean(), (closes_at - times[0]) / len(times)))
+
+
 def pace(evidence: Evidence) -> dict[str, float]:
     """From the window's first version on. A cut batch counts in part, and a last standstill counts."""
     times, training = figures.version_times(evidence), evidence.workload.training
     if len(times) < 2:
         return {"share": 0.0}
-    version_s = max(np.diff(times).mean(), (evidence.closes_at - times[0]) / len(times))
+    version_s = version_time_s(times, evidence.closes_at)
     samples = Counter()
     for offer in evidence.counted():
         samples[offer.version] += offer.size
@@ -195,13 +200,31 @@ def paused(machines: list[Machine]) -> list[list[Any]]:
     return [[s.names[0], round(s.began, 1), round(s.ended, 1)] for s in strikes]
 
 
+def peers_pace(workload: Workload, notebooks: Notebooks, links: list[float]) -> dict[str, Any]:
+    """As `pace`. DDP counts every gradient."""
+    ended = defaultdict(list)
+    for offer in (offer for trainer in gather_trainers(notebooks) for offer in trainer.offers if offer.step):
+        ended[offer.version].append(offer.step.ended)
+    times = sorted(at for at in map(min, ended.values()) if at <= workload.seconds)
+    if len(times) < 2:
+        return {"share": 0.0}
+    version_s = version_time_s(times, workload.seconds)
+    share = workload.training.compute_ms / 1000 / version_s
+    ours = {
+        "version_ms": round(1000 * version_s, 1),
+        "median_ms": round(1000 * float(np.median(np.diff(times)))),
+    }
+    return ours | {"share": round(share, 3)} | yardstick(exchange_of(workload), share, links, [])
+
+
 def judge_peer(
-    machines: dict[str, list[Machine]], workload: Workload, notebooks: Notebooks
+    records: Path, machines: dict[str, list[Machine]], workload: Workload, notebooks: Notebooks
 ) -> dict[str, Any]:
     everyone = machines["simulation"] + machines["training"]
     failed = [*absences(machines, workload, 0, with_keepers=False), *(m.report.error for m in everyone)]
     sweeps = [sweep for machine in everyone for sweep in machine.sweeps]
     return summarize_peer(workload, notebooks, 0.0, sweeps, list(filter(None, failed))) | {
+        "yardstick": peers_pace(workload, notebooks, read_links(records)),
         "machines": {role: machine_figures(machines[role]) for role in ("simulation", "training")},
         "paused": paused(machines["training"]),
         "late": sorted(name for machine in everyone for name in machine.report.late),
@@ -230,12 +253,14 @@ def compare(our_records: Path, peer_records: Path) -> dict[str, Any]:
     return {"peer_ratio": ratio, "failures": failed, "ours": ours, "peer": theirs}
 
 
-def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str, Any]:
+def judge(
+    records: Path, destroyed: int, small: Sequence[Path] = (), spoilt: Collection[int] = ()
+) -> dict[str, Any]:
     machines = read_machines(records)
     everyone = [machine for some in machines.values() for machine in some]
     workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
     if everyone[0].report.system == "peer":
-        return judge_peer(machines, workload, notebooks)
+        return judge_peer(records, machines, workload, notebooks)
     evidence = Evidence(
         workload=workload,
         opens_at=0.0,
@@ -290,6 +315,7 @@ def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str
         "killed": [[s.names[0], round(s.began, 1)] for s in evidence.strikes if s.action == "kill"],
         "destroyed": destroyed,
         "restarts": evidence.restarts(),
+        "time": table.measure(machines, evidence, read_hardware(records), spoilt),
         "gloo": gloo_figures(records),
         "promises_held": not failed,
         "failures": failed,

@@ -121,9 +121,9 @@ def keep_recorders_on(book: Logbook) -> None:
 def watch_stager(book: Logbook) -> None:
     from headrace.stager.samples.shuffle import Shuffler
 
-    @after(Shuffler, "_keep")
+    @after(Shuffler, "receive")
     def _(_: None, __: Shuffler, arrival: Any) -> None:
-        if arrival.block.hop <= 2:  # later hops are handovers
+        if arrival.block.hop == 1:  # from a feeder
             book.note_samples(arrival.block.span.put.step, len(arrival.columns.data))
 
 

@@ -7,7 +7,8 @@ machine for each address, and as many `training` and `simulation` machines as it
 within a few tens of milliseconds.
 
 Before the run, and before any link is spoilt on purpose, run `links` on each training machine. With its files
-`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py.
+`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py. `table` then shows where
+the time went.
 
 With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload. Each
 simulation machine then feeds only its own *cohort* of trainers: the first feeds the first few, and so on.
@@ -15,6 +16,7 @@ simulation machine then feeds only its own *cohort* of trainers: the first feeds
 """
 
 import argparse
+import json
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +63,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
     links = verbs.add_parser("links", help="play one machine's part in measuring the links")
     judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
+    table = verbs.add_parser("table", help="show where the time went, with a column for each run")
+    table.add_argument("results", type=Path, nargs="+", help="files with the last line that `judge` printed")
     compare = verbs.add_parser("compare", help="judge a run of Headrace and one of the peer")
     compare.add_argument("ours", type=Path, help="the directory of Headrace's records")
     compare.add_argument("peer", type=Path, help="the directory of the peer's records")
@@ -116,6 +120,14 @@ def parse(argv: list[str]) -> argparse.Namespace:
         "--small", type=Path, nargs="+", default=[], metavar="DIR", help="records of calm runs of 8 trainers"
     )
     judge.add_argument("--destroyed", type=int, default=0, help="trainer nodes that left no records")
+    judge.add_argument(
+        "--spoilt",
+        type=int,
+        nargs="+",
+        default=[],
+        metavar="INDEX",
+        help="machines given a bad link on purpose",
+    )
     options = parser.parse_args(argv)
     if options.verb == "machine" and options.system == "peer" and not (options.meet and options.relay):
         machine.error("give the peer --meet and --relay")
@@ -136,7 +148,12 @@ def main(argv: list[str]) -> dict[str, Any]:
 
         return all_reduce(load_workload(options.workload).training.parameters, options)
     from benchmarks.scaling.judge import compare, judge
+    from benchmarks.scaling.table import render
 
+    if options.verb == "table":
+        results = {path.stem: json.loads(path.read_text().splitlines()[-1]) for path in options.results}
+        print(*render(results), sep="\n")
+        return {"runs": list(results)}
     if options.verb == "compare":
         return compare(options.ours, options.peer)
-    return judge(options.records, options.destroyed, options.small)
+    return judge(options.records, options.destroyed, options.small, options.spoilt)
