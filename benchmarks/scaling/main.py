@@ -7,8 +7,8 @@ machine for each address, and as many `training` and `simulation` machines as it
 within a few tens of milliseconds.
 
 Before the run, and before any link is spoilt on purpose, run `links` on each training machine. With its files
-`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py. `table` then shows where
-the time went.
+`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py. `table` then shows
+where the time went.
 
 With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload. Each
 simulation machine then feeds only its own *cohort* of trainers: the first feeds the first few, and so on.
