@@ -74,7 +74,7 @@ class Leader:
             },
             members={member.id for member in members},
             suspected=lambda now: set(self.silent),
-            silent=lambda now: set(self.silent),
+            silent=lambda now, at_least_s=0: set() if at_least_s else set(self.silent),  # none for long
             fallen_silent=lambda *_: set(self.silent),
             are_gone=lambda *_: True,
             answering=lambda now: self.rounds.statuses(),

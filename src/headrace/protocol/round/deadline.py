@@ -163,10 +163,11 @@ class RoundDeadline:
         if not (newcomers := timely.difference(planned.partials)):
             return planned.partials.keys() - struck
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
-        # Adding one wastes the sums made so far.
+        # Adding one wastes the sums made so far. A large grid's news of them is old, so the clock counts too.
         hidden_s = self._history.hidden_s(survey)
         ends_at = max(now, (self._usual_due_at or now) + self._spread_s, planned.at + hidden_s)
-        worth = now + hidden_s - ends_at <= max(gain_s, self._least_grace_s)
+        cost_s = max(planned.progress * self._history.redo_s(survey.routes), now + hidden_s - ends_at)
+        worth = cost_s <= max(gain_s, self._least_grace_s)
         worth |= not struck.isdisjoint(planned.partials)  # they are wasted anyway
         worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
         return planned.partials.keys() - struck | (newcomers if worth else set())
