@@ -19,13 +19,13 @@ def timed(*rounds):
 
 
 def test_one_redo_teaches_its_cost_however_low_the_guess_was():
-    assert timed().redo_s(GUESS_S) == pytest.approx(0.03)
+    assert timed().redo_s(GUESS_S) == GUESS_S
     assert timed((0.6, 0.77)).redo_s(GUESS_S) == pytest.approx(0.17)
     assert timed((0.55, 0.72)).redo_s(GUESS_S) == pytest.approx(0.17)
 
 
 def test_a_plan_that_waited_for_gradients_times_no_redo():
-    assert timed((0.2, 0.64)).redo_s(GUESS_S) == pytest.approx(0.03)
+    assert timed((0.2, 0.64)).redo_s(GUESS_S) == GUESS_S
 
 
 def test_a_redo_that_met_a_pause_counts_for_little_and_only_until_the_next():
@@ -51,5 +51,15 @@ def test_those_that_seem_silent_behind_a_redo_do_not_each_begin_another():
         leader.at(0.3 + 0.02 * number)
         assert leader.rounds.plan_for(0).attempt == attempt
     leader.silent = {1, 20, 21}
-    assert leader.at(0.51)[1] == [stager for stager in range(2, 33) if stager not in (20, 21)]
+    assert leader.at(0.52)[1] == [stager for stager in range(2, 33) if stager not in (20, 21)]
     assert leader.rounds.plan_for(0).attempt == attempt + 1
+
+
+@pytest.mark.parametrize(("lasts_s", "is_given_up"), [(0.1, False), (0.21, True)])
+def test_a_silence_at_a_rounds_end_is_borne_for_as_long_as_a_redo_takes(lasts_s, is_given_up):
+    leader = Leader(32, LARGE)
+    leader.at(0.0, *map(computing, range(1, 33)))
+    leader.at(0.55, *map(sealed, range(1, 33)))
+    leader.silent = {1}
+    leader.at(0.56)
+    assert leader.at(0.56 + lasts_s) == ("SUMMING", [*range(1 + is_given_up, 33)])

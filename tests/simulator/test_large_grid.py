@@ -16,7 +16,7 @@ def test_what_a_stager_said_before_it_paused_does_not_answer_its_accusation():
     with grid(8, slices=1, stands_for=64) as site:
         world, leader = site.world, site.posts[f"keeper-{site.truth.pointer.keeper}"].program.leader
         membership = leader._membership
-        membership.pulse_s = lambda round_s: 0.008
+        membership.pulse_s = lambda *_: 0.008
         world.run(1)
         post = [post for post in site.of("stager") if post.program.view.me not in leader._broadcaster.links][
             -1

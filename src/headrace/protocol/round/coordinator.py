@@ -536,11 +536,10 @@ class Coordinator:
         # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
-        if silent and self._waiting.is_redoing(planned, self.routes, self.slow_nodes.queue_s, now):
-            return silent - membership.silent(now, longest_s)
-        if wasted_s <= membership.patience_s:
-            return set()
-        return silent - membership.silent(now, min(wasted_s, longest_s))
+        borne, for_s = self._waiting.bears_with(silent, planned, self.routes, self.slow_nodes.queue_s, now)
+        if wasted_s > membership.patience_s:
+            borne, for_s = silent, max(wasted_s, for_s)
+        return borne and borne - membership.silent(now, min(for_s, longest_s))
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()

@@ -40,9 +40,9 @@ class RoundHistory:
         """What summing again costs, once every slice is with its owner."""
         return self.sums.redo_s(routes.model.nbytes / GUESSED_BYTES_PER_S)
 
-    def hidden_s(self, survey: Surveyed) -> float:
+    def hidden_s(self, routes: Routes) -> float:
         """For how long a new plan can wait for its last gradient, and be done no later for that."""
-        return max(0.0, self.redo_s(survey.routes) - self.sums.end_s)
+        return max(0.0, self.redo_s(routes) - self.sums.end_s)
 
 
 class RoundDeadline:
@@ -86,6 +86,12 @@ class RoundDeadline:
     def extended_for(self, at_least_s: float, now: float) -> list[int]:
         is_held = self._is_extending and self.submitted and now - self._first_at > at_least_s
         return list(self._extended_s | self._in_step_s) if is_held else []
+
+    def new_plan_s(self, planned: Planned, routes: Routes, now: float) -> float:
+        """By how much a new plan would put the version off."""
+        hidden_s = self._history.hidden_s(routes)
+        ends_at = max(now, (self._usual_due_at or now) + self._spread_s, planned.at + hidden_s)
+        return max(0.0, now + hidden_s - ends_at)
 
     def is_stale(self, planned: Planned, now: float) -> bool:
         is_heavy = any(now < until for until in self._heavy.awaited_until.values())
@@ -164,10 +170,10 @@ class RoundDeadline:
             return planned.partials.keys() - struck
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
         # Adding one wastes the sums made so far. A large grid's news of them is old, so the clock counts too.
-        hidden_s = self._history.hidden_s(survey)
-        ends_at = max(now, (self._usual_due_at or now) + self._spread_s, planned.at + hidden_s)
-        cost_s = max(planned.progress * self._history.redo_s(survey.routes), now + hidden_s - ends_at)
-        worth = cost_s <= max(gain_s, self._least_grace_s)
+        wasted_s = planned.progress * self._history.redo_s(survey.routes)
+        worth = max(wasted_s, self.new_plan_s(planned, survey.routes, now)) <= max(
+            gain_s, self._least_grace_s
+        )
         worth |= not struck.isdisjoint(planned.partials)  # they are wasted anyway
         worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
         return planned.partials.keys() - struck | (newcomers if worth else set())
@@ -183,7 +189,7 @@ class RoundDeadline:
         # If most have slipped, nobody is late.
         usual_at = self._usual([*comes_at.values(), *[now] * len(candidates.sealed)])
         ends_at = max(self._usual_due_at, usual_at) + self._spread_s
-        redone_at = now + (self._history.hidden_s(survey) if planned else 0.0)
+        redone_at = now + (self._history.hidden_s(survey.routes) if planned else 0.0)
         free_until = max(ends_at, redone_at)
         spared = self._owed.union(p for p, until in self._heavy.awaited_until.items() if now < until)
         late = {

@@ -31,5 +31,5 @@ class SumTimes:
         return min(self._ends_s) if len(self._ends_s) > 1 else 0.0
 
     def redo_s(self, guess_s: float) -> float:
-        timed_s = median_low(self._redos_s) if self._redos_s else max(guess_s, self.end_s)
+        timed_s = median_low(self._redos_s) if self._redos_s else guess_s
         return min(timed_s, max(2 * guess_s, MOST_ENDS * self.end_s))

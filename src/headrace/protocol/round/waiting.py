@@ -5,6 +5,7 @@ The round (round.py) and the coordinator ask, and stay safe whatever the answers
     before a plan    for most stagers to catch up       `holds_back`    pacing.py
     while it stands  for stragglers' gradients          `choose`        deadline.py, pacing.py
                      for a trainer to begin one         `closes_in_s`   which stagers turn into a StartBy
+                     for a stager that is silent        `bears_with`    sum_times.py
     once it closes   for slices that do not arrive      `is_stuck`      stalls.py
 """
 
@@ -28,6 +29,7 @@ class Waiting:
         self._least_grace_s, self._history, self._stalls = least_grace_s, RoundHistory(), Stalls()
         self._gradients_seen: dict[int, int] = {}  # by stager, so that each is counted once
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
+        self._silent_since: dict[int, float] = {}
         self._closed_at = 0.0
 
     # What happens.
@@ -89,12 +91,22 @@ class Waiting:
         is_early = not planned.progress and len(planned.partials) < MANY_PARTIALS
         return is_early or self._deadline.is_stale(planned, now)
 
-    def is_redoing(self, planned: Planned, routes: Routes, queue_s: float, now: float) -> bool:
-        """Whether the links may still be full of the slices that this plan has had sent again.
+    def bears_with(
+        self, silent: set[int], planned: Planned, routes: Routes, queue_s: float, now: float
+    ) -> tuple[set[int], float]:
+        """Which of the plan's silent stagers are worth a longer wait, and how long a silence may be so far.
 
-        Pulses and answers stand behind those. To give up whoever seems silent would fill the links once more.
+        Most silences on busy machines are shorter than a redo. So each is borne for as long as giving up
+        would cost, which at worst doubles that cost. And a redo fills the links, so that pulses and answers
+        stand behind its slices: to give up whoever then seems silent would fill them once more.
         """
-        return planned.is_redo and now < planned.at + max(self._history.redo_s(routes), queue_s)
+        self._silent_since = since = {stager: self._silent_since.get(stager, now) for stager in silent}
+        if planned.is_redo and now < planned.at + max(self._history.redo_s(routes), queue_s):
+            return silent, math.inf
+        cost_s = self._deadline.new_plan_s(planned, routes, now)
+        if cost_s <= self._least_grace_s:
+            return set(), 0.0
+        return {stager for stager in silent if now < since[stager] + cost_s}, cost_s
 
     def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the plan waits for nothing but the network."""
