@@ -11,3 +11,7 @@ Nothing has run on separate machines since [the new slices](slices-by-the-grid.m
 5. What does SST into DDP keep, when it is tuned for that size?
 
 128 training machines are the fewest that run the code of large grids with room to spare. They come first, with 1,024 feeders. 512, with 4,096 feeders, follow only if those runs can be read.
+
+The runs on 128 could be read, and left one more question for 512:
+
+6. Does a stager's processor time for its 240 slices of 16 KB then set the pace, so that half as many would be quicker?

@@ -104,7 +104,7 @@ class SlowNodes:
         self._silent: dict[int, float] = {}  # since when
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
-        self._counted: set[float] = set()  # the transits that were last judged
+        self._judged: dict[tuple[int, int], Slowest] = {}  # the last transits, by stager and version
         self._inherited: set[int] = set()
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
@@ -188,8 +188,9 @@ class SlowNodes:
         self.queue_s = max(queue_s, self.queue_s) if is_held_up else queue_s
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         loads = {status.stager: status.sums.load for status in statuses}
-        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, self._counted)
-        self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
+        judged, self._judged = self._judged, {(s.stager, s.version): s.sums.transits for s in statuses}
+        counted = {seconds for key in self._judged for _, seconds in judged.get(key, ())}
+        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, counted)
         lost_s, waited_s, self._lost_s, self._waited_s = self._lost_s, self._waited_s, {}, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
