@@ -15,3 +15,5 @@ Nothing has run on separate machines since [the new slices](slices-by-the-grid.m
 The runs on 128 could be read, and left one more question for 512:
 
 6. Does a stager's processor time for its 240 slices of 16 KB then set the pace, so that half as many would be quicker?
+
+A cluster of more than 500 machines was refused. The largest run with a link for each node that fits has 448 training machines, three keepers, and 49 machines for its 3,584 feeders.
