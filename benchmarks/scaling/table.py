@@ -179,7 +179,7 @@ def render(results: dict[str, dict[str, Any]]) -> Iterator[str]:
             return "; ".join(map(cell, value))
         return f"{value:,}" if isinstance(value, int | float) else value or ""
 
-    runs = [headline(result) | result["time"] for result in results.values()]
+    runs = [headline(result) | result.get("time", {}) for result in results.values()]
     yield f"| | {' | '.join(results)} |"
     yield "|---" * (1 + len(runs)) + "|"
     for section in dict.fromkeys(section for run in runs for section in run):

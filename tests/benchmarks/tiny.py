@@ -214,6 +214,8 @@ def scaling(directory):
         assert [machine.wait() for machine in machines] == [0] * 4
     result = main("scaling", f"judge {records}")
     assert result["failures"] == [] and result["yardstick"]["ideal_ms"] > 500
+    (saved := directory / "tiny.json").write_text(json.dumps(result))
+    assert main("scaling", f"table {saved}") == {"runs": ["tiny"]}
     with pytest.raises(SystemExit, match="with 8 trainers"):
         main("scaling", f"judge {records} --small {records}")
 
