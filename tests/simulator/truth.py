@@ -58,6 +58,7 @@ class Truth:
         self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
         self.notes: defaultdict[str, list[Started]] = defaultdict(list)  # that ranks left, by machine
         self.longest_block_s = 0.0
+        self.forgetter = None  # see forgetting.py
         self.spoilt_at = 0.0  # when a batch was last skipped or not finite, as a fault had ordered
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
@@ -179,7 +180,7 @@ class Truth:
         pointer = msgspec.msgpack.decode(puts[POINTER_KEY], type=CommitPointer)
         for key, value in puts.items():
             if key.startswith(VERSION_PREFIX):
-                version = msgspec.msgpack.decode(value, type=DecidedVersion).version
+                version = msgspec.msgpack.decode(value, type=DecidedVersion).opened()
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
         if _summary(pointer) != _summary(self.pointer):

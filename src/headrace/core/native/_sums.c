@@ -14,7 +14,8 @@
 #include <stdint.h>
 #include <string.h>
 #ifdef __x86_64__
-#include <xmmintrin.h>
+#include "_task.h"
+#include "_xxh3.h"
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
@@ -25,7 +26,7 @@ typedef double f64 __attribute__((aligned(1), may_alias));
 typedef uint32_t u32 __attribute__((aligned(1), may_alias));
 typedef uint16_t u16 __attribute__((aligned(1), may_alias));
 
-enum { BLOCK = 32, AHEAD_BYTES = 1024, LINE = 64 };
+enum { LANES = 32, PREFETCH_BYTES = 1024, LINE = 64, HASHED_BYTES = 8 << 10 };
 typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32, KERNELS } Kernel;
 static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2, 4}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4, 4};
 
@@ -35,6 +36,7 @@ typedef struct {
     Py_ssize_t count, elements;
     void *out;
     double number; /* the divisor of a sum, or the factor of a scaling */
+    Py_ssize_t first; /* the element at which a sum begins */
 } Job;
 
 INLINE float from_bits(uint32_t bits) {
@@ -56,12 +58,12 @@ INLINE uint32_t rounded(float value) {
 
 /* The processor's own prefetcher stops at the edge of each page. */
 INLINE void prefetch(const void *block, size_t size) {
-    for (size_t at = 0; at < size; at += LINE) __builtin_prefetch((void *)((uintptr_t)block + AHEAD_BYTES + at));
+    for (size_t at = 0; at < size; at += LINE) __builtin_prefetch((void *)((uintptr_t)block + PREFETCH_BYTES + at));
 }
 
 #define ADD_BLOCK(name, Real, Stored)                                   \
     INLINE void name(Job job, Py_ssize_t at, int n) {                   \
-        Real sum[BLOCK];                                                \
+        Real sum[LANES];                                                \
         const Stored *term = (const Stored *)job.inputs[0].buf + at;    \
         prefetch(term, sizeof sum);                                     \
         for (int i = 0; i < n; i++) sum[i] = term[i];                   \
@@ -80,7 +82,7 @@ ADD_BLOCK(add_f32, float, f32)
 ADD_BLOCK(add_f64, double, f64)
 
 INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
-    float low[BLOCK], high[BLOCK];
+    float low[LANES], high[LANES];
     const u32 *term = (const u32 *)job.inputs[0].buf + at;
     prefetch(term, sizeof low);
     for (int i = 0; i < n; i++) low[i] = from_bits(term[i] << 16), high[i] = from_bits(term[i] & 0xFFFF0000);
@@ -98,14 +100,14 @@ INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
 #define IN_BLOCKS(block, from, to, ...)                                            \
     do {                                                                           \
         Py_ssize_t at = from;                                                      \
-        for (; at + BLOCK <= (to); at += BLOCK) block(__VA_ARGS__, at, BLOCK);     \
+        for (; at + LANES <= (to); at += LANES) block(__VA_ARGS__, at, LANES);     \
         block(__VA_ARGS__, at, (int)((to) - at));                                  \
     } while (0)
 
 /* Each lane keeps the bits of its largest size. As integers those rise with the size, and NaN's are highest. */
 #define SCALE(name, Real, Bits, SIZE, Source, Target, STORED)                      \
     INLINE void name##_block(Job job, Bits *lanes, Py_ssize_t at, int n) {         \
-        Real scaled[BLOCK];                                                        \
+        Real scaled[LANES];                                                        \
         const Source *source = (const Source *)job.inputs[0].buf + at;             \
         Target *out = (Target *)job.out + at;                                      \
         prefetch(source, sizeof scaled);                                           \
@@ -120,12 +122,12 @@ INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
     INLINE Real name##_largest(const Bits *lanes) {                                \
         Bits top = 0;                                                              \
         Real largest;                                                              \
-        for (int i = 0; i < BLOCK; i++) top = Py_MAX(top, lanes[i]);               \
+        for (int i = 0; i < LANES; i++) top = Py_MAX(top, lanes[i]);               \
         memcpy(&largest, &top, sizeof largest);                                    \
         return largest;                                                            \
     }                                                                              \
     INLINE double name(Job job) {                                                  \
-        Bits lanes[BLOCK] = {0};                                                   \
+        Bits lanes[LANES] = {0};                                                   \
         IN_BLOCKS(name##_block, 0, job.elements, job, lanes);                      \
         return name##_largest(lanes);                                              \
     }
@@ -139,13 +141,13 @@ INLINE double stream_f32(Job job) {
 #ifdef __x86_64__
     Py_ssize_t at = -(uintptr_t)job.out % LINE / sizeof(float);
     if ((uintptr_t)job.out % sizeof(float) || job.elements < at) return scale_f32(job);
-    float *source = job.inputs[0].buf, *out = job.out, scaled[BLOCK];
-    int32_t lanes[BLOCK] = {0};
+    float *source = job.inputs[0].buf, *out = job.out, scaled[LANES];
+    int32_t lanes[LANES] = {0};
     scale_f32_block(job, lanes, 0, (int)at);
-    for (; at + BLOCK <= job.elements; at += BLOCK) {
+    for (; at + LANES <= job.elements; at += LANES) {
         Py_buffer block = {.buf = source + at};
-        scale_f32_block((Job){job.kernel, &block, 1, BLOCK, scaled, job.number}, lanes, 0, BLOCK);
-        for (int i = 0; i < BLOCK; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
+        scale_f32_block((Job){job.kernel, &block, 1, LANES, scaled, job.number}, lanes, 0, LANES);
+        for (int i = 0; i < LANES; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
     }
     _mm_sfence(); /* or another process could hear of these values before it sees them */
     scale_f32_block(job, lanes, at, (int)(job.elements - at));
@@ -161,9 +163,9 @@ INLINE void widen(const u16 *packed, u32 *out, Py_ssize_t elements) {
 
 INLINE double work(Job job) {
     switch (job.kernel) {
-    case ADD_F32: IN_BLOCKS(add_f32, 0, job.elements, job); return 0;
-    case ADD_F64: IN_BLOCKS(add_f64, 0, job.elements, job); return 0;
-    case ADD_PAIRS: IN_BLOCKS(add_pairs, 0, job.elements, job); return 0;
+    case ADD_F32: IN_BLOCKS(add_f32, job.first, job.elements, job); return 0;
+    case ADD_F64: IN_BLOCKS(add_f64, job.first, job.elements, job); return 0;
+    case ADD_PAIRS: IN_BLOCKS(add_pairs, job.first, job.elements, job); return 0;
     case SCALE_F32: return scale_f32(job);
     case SCALE_F64: return scale_f64(job);
     case STREAM_F32: return stream_f32(job);
@@ -175,6 +177,37 @@ INLINE double work(Job job) {
 #ifdef __x86_64__
 __attribute__((target("avx2"))) static double work_with_avx2(Job job) { return work(job); }
 static double dispatch(Job job) { return __builtin_cpu_supports("avx2") ? work_with_avx2(job) : work(job); }
+
+/* Each part of the sum is hashed while it is in the core's nearest cache. */
+AVX2 static void add_and_hash(Task *task) {
+    Py_buffer *out = task->views + task->count - 1;
+    Py_ssize_t unit = OUT_BYTES[task->code], at = 0;
+    Job job = {(Kernel)task->code, task->views, task->count - 1, 0, out->buf, task->number};
+    __m256i sums[2];
+    begin_hash(sums);
+    for (; out->len - at >= HASHED_BYTES + STRIPE; at += HASHED_BYTES, job.first = job.elements) {
+        job.elements += HASHED_BYTES / unit;
+        work_with_avx2(job);
+        add_blocks(sums, (char *)out->buf + at, HASHED_BYTES);
+    }
+    job.elements = out->len / unit;
+    work_with_avx2(job);
+    task->hash = end_hash(sums, (char *)out->buf + at, (size_t)(out->len - at), (size_t)out->len);
+}
+
+/* adding(kernel, (*terms, out), divisor) returns a task, whose result is the sum's hash: see _task.h. */
+static PyObject *adding(PyObject *module, PyObject *arguments) {
+    int kernel;
+    double divisor;
+    PyObject *arrays;
+    if (!PyArg_ParseTuple(arguments, "iO!d", &kernel, &PyTuple_Type, &arrays, &divisor)) return NULL;
+    Task *task = new_task(add_and_hash, arrays, 1, kernel, divisor);
+    if (!task) return NULL;
+    Py_ssize_t size = task->views->len;
+    int sound = kernel >= 0 && kernel <= ADD_PAIRS && task->count > 1 && size >= LEAST_BYTES && size % OUT_BYTES[kernel] == 0;
+    for (Py_ssize_t i = 1; i < task->count; i++) sound &= task->views[i].len == size;
+    return capsule_if(sound, task);
+}
 #else
 static double dispatch(Job job) { return work(job); }
 #endif
@@ -245,6 +278,9 @@ static PyObject *squares(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
+#ifdef __x86_64__
+    {"adding", adding, METH_VARARGS, NULL},
+#endif
     {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
 

@@ -20,7 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.layout import ModelSpec
-from headrace.core.native import int8
+from headrace.core.native import int8, tasks
+from headrace.core.native.hashing import LEAST_NATIVE_BYTES, hash_chunk
 
 Vector = NDArray[Any]
 # Calls a function on slices that cover so many values, each of which starts at a multiple of the last number.
@@ -59,6 +60,20 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
         if start < stop:
             run(kernel, tuple(term[start:stop] for term in terms), out[start:stop], divisor)
     return out
+
+
+def adding(
+    terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor: int = 1
+) -> Callable[[], int]:
+    """The call that does `add`, and returns the sum's checksum.
+
+    If all the elements are of one kind, that is a native task, and the checksum takes no pass of its own.
+    """
+    is_paired, is_plain = lo + len(out) <= model.pairs, lo >= max(model.pairs, model.blocks * int8.ELEMENTS)
+    if _adding and (is_paired or is_plain) and out.nbytes >= LEAST_NATIVE_BYTES:
+        kernel = Kernel.ADD_PAIRS if is_paired else _ADDS[out.dtype.char]
+        return tasks.Task(_adding(kernel, (*terms, out), divisor))
+    return lambda: hash_chunk(add(terms, out, model, lo, divisor))
 
 
 def scale(source: Vector, factor: float, out: Vector, is_cold: bool = False) -> float:
@@ -187,6 +202,7 @@ NATIVE = find_spec("headrace.core.native._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
     import_module("headrace.core.native._sums").run if NATIVE else run_in_numpy
 )
+_adding = import_module("headrace.core.native._sums").adding if NATIVE and tasks.NATIVE else None
 squares: Callable[[Vector, int, Vector], None] = (
     import_module("headrace.core.native._sums").squares if NATIVE else squares_in_numpy
 )

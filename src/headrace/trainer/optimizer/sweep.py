@@ -18,6 +18,7 @@ from torch.optim import Optimizer
 
 from headrace.core.native import hashing
 from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.gradients.private_mean import PrivateMean
 from headrace.trainer.loop.costly_lines import line_of
 from headrace.trainer.optimizer import optimizing, rules
 from headrace.trainer.threads import side_by_side
@@ -107,11 +108,15 @@ class Pass:
     """One parameter's step, as far as it has got. It holds views of the tensors until `release`."""
 
     def __init__(
-        self, swept: Swept, into: list[Tensor] | None = None, old: PieceCopies | None = None
+        self,
+        swept: Swept,
+        into: list[Tensor] | None = None,
+        old: PieceCopies | None = None,
+        rehearsed_on: list[Tensor] | None = None,
     ) -> None:
-        """Without `into` it is made in place."""
-        self.swept = swept
-        sources = [*map(_values_of, swept.written)]
+        """Without `into` it is made in place. One that is rehearsed reads those tensors, and only hashes."""
+        self.swept, self._kernel = swept, rules.kernel.rehearse if rehearsed_on else rules.kernel.step
+        sources = [*map(_values_of, rehearsed_on or swept.written)]
         pairs = zip(into or swept.written, swept.written, sources, strict=True)
         self._arrays = sources + [values if to is of else _values_of(to) for to, of, values in pairs]
         self._old = (_values_of(old.room), memoryview(old.marks)) if old else None
@@ -125,7 +130,7 @@ class Pass:
     def step(self, mean: MeanReader, start: int, stop: int) -> None:
         arrays = mean.read(self.swept.number, start, stop), *[each[start:stop] for each in self._arrays]
         old = (self._old[0][start:stop], self._old[1][start // PIECE_VALUES :]) if self._old else ()
-        self._hashes[start] = rules.kernel.step(self.swept.rule, mean.scale, arrays, *old)
+        self._hashes[start] = self._kernel(self.swept.rule, mean.scale, arrays, *old)
         if self.is_done:
             self.release()
 
@@ -171,9 +176,11 @@ def step_in_place(swept: Iterable[Swept], mean: MeanReader) -> list[Pass]:
     return passes
 
 
-def reader_of(gradients: Mapping[int, Tensor]) -> MeanReader:
-    """They are by their parameters' numbers, and as plain as those."""
+def reader_of(gradients: Mapping[int, Tensor], mean: NDArray[Any]) -> MeanReader:
+    """They are by their parameters' numbers, and as plain as those. They may be views of the mean."""
     values = {number: _values_of(each) for number, each in gradients.items()}
+    if isinstance(mean, PrivateMean):
+        values = mean.for_reading(values)
     return MeanReader(lambda number, start, stop: values[number][start:stop], 1.0)
 
 
