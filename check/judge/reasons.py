@@ -3,11 +3,12 @@
 from bisect import bisect
 from collections import Counter
 from functools import cached_property
+from operator import itemgetter
 
 from check.clients.data import PAIRED, RULES
 from check.judge.buffers import SHED
 from check.judge.evidence import NEVER, UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
-from check.judge.forgetting import may_be_forgotten
+from check.judge.forgetting import lives_at_stake, names
 from check.judge.outages import AFTERMATH_S, LONGEST_FAULT_S, Outage, outages, recovered_at, rough_closings
 from check.judge.samples import CRAMPED, perhaps_put
 from check.judge.spanning import OF_PIECES
@@ -16,6 +17,9 @@ from check.records import Event
 FATAL_DEATHS, FATAL_PUT_DEATHS = 3, 5
 UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
 NOTICED_S = 6  # for which a feeder may still send to a stager that has gone
+FEEDERS_MB, FULL = 64, 0.9  # of `memory_mb`, the rings have the rest. They grow between two readings.
+READ_WITHIN_S = 0.5
+HEARD_S = 2  # within which a feeder has the keep rate that `status` shows
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
 
 
@@ -55,7 +59,6 @@ class Causes:
             self.blows.remove(
                 min((each for each in own if each.began >= e["t"]), key=lambda each: each.began)
             )
-        self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key
             for c, g in ev.gradients.items()
@@ -98,6 +101,20 @@ class Causes:
         last = {e["by"]: (e["by"], e["inc"], e["step"]) for e in self.ev.events["put"]}
         finished = {e["by"] for e in self.ev.of("rank", "closed")}
         return {last[life] for life in last.keys() - finished}
+
+    @cached_property
+    def forgets(self) -> list[tuple[Event, set[Sample]]]:
+        return [(order, lives_at_stake(self.ev, order)) for order in self.ev.events["forgetting"]]
+
+    @cached_property
+    def left_in_full_memory(self) -> set[str]:
+        """The ranks whose feeder still had their ring after their exit, while its rings filled memory."""
+        ev = self.ev
+        memory_mb = ev.mix["settings"]["simulation"]["memory_mb"]
+        full_bytes = FULL * (memory_mb - max(FEEDERS_MB, memory_mb / 8)) * 2**20
+        left_at = {e["life"]: e["t"] for e in ev.events["exit"]}
+        full = (e for e in ev.events["rings"] if e["nbytes"] >= full_bytes)
+        return {life for e in full for life in e["of"] if e["t"] > left_at.get(life, NEVER) - READ_WITHIN_S}
 
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
@@ -165,8 +182,13 @@ class Causes:
         return any(began - AFTERMATH_S < put["t"] < end + AFTERMATH_S for began, end in self._upsets[node])
 
     def _was_shedding(self, put: Event) -> bool:
-        times = self.shedding_at
-        return bisect(times, put["t"] - AFTERMATH_S) < bisect(times, put["t"] + AFTERMATH_S)
+        """By a reading near the put; or by either of the two that it lies between, however far apart."""
+        readings, t = self.ev.events["status"], put["t"]
+        first, before, after, last = (
+            bisect(readings, t + by, key=itemgetter("t")) for by in (-AFTERMATH_S, -HEARD_S, 0, AFTERMATH_S)
+        )
+        near = readings[max(0, min(first, before - 1)) : max(last, after + 1)]
+        return any(e["live"] and e["keep_rate"] < 1 for e in near)
 
     def _lacked_a_target(self, put: Event, reason: str) -> bool:
         later, cramped = self.ev.targets_of(put), put["rank"] in self.cramped
@@ -194,8 +216,13 @@ class Causes:
                 return self._was_shedding(put) or self._was_upset(put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return self._was_upset(put)
+            case "ring_full" if put:  # which its receipt calls kept
+                return put["by"] in self.left_in_full_memory
             case "forgotten":
-                return may_be_forgotten(self.ev, key)
+                return any(
+                    names(self.ev, order, key) and (key[:2] in lives or not put)
+                    for order, lives in self.forgets
+                )
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
             case "fatal_put":  # only this kind's samples get trainers killed: see faults/samples.py
