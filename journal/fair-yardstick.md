@@ -30,4 +30,4 @@ The ideal moves 2(n − 1)/n models of float32 through each link, each way, begi
 | `percent_512_1m` | 0.836 | 0.836 | 0.885 | A ratio of 0.92 |
 
 [The new cut](slices-by-the-grid.md) has later figures. A case of 512 nodes takes about 5 minutes of one core. `thin_512`, `percent_512_100m` and the two cases of 2,048 nodes have not been run.
-`scaling links` has run only on loopback, and the yardstick has not yet judged a run on machines.
+[Where the time goes](where-the-time-goes.md) has its figures on machines.
