@@ -60,14 +60,15 @@ def test_updates_that_have_left_the_logs_are_kept_twice(homes, gone, stretch):
         goes_on_with_nothing_undone(run)
 
 
-def test_what_is_kept_has_a_bound_and_only_the_versions_beyond_it_are_undone():
+@pytest.mark.parametrize("homes", [(0,), (0, 1)])  # two take turns in their logs, which go out of order
+def test_what_is_kept_has_a_bound_and_only_the_versions_beyond_it_are_undone(homes):
     with (
         patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4),
         patch("headrace.core.settings.memory_budget.MOST_KEPT_UPDATES", 10),
-        story(homes=(0,)) as run,
+        story(homes=homes) as run,
     ):
         lose_trainers(run)
-        assert list(log_of(run, "stager-0").kept.entries) == list(range(1, 11))
+        assert sorted(log_of(run, "stager-0").kept.entries) == list(range(1, 11))
         run.train(5, within_s=20)
         assert run.restores == [10]
         lose_trainers(run)
@@ -102,7 +103,11 @@ def test_a_blow_in_the_middle_of_it_undoes_nothing(blow):
 
 @pytest.mark.parametrize(("load_s", "update_s"), [(4.0, 0.3), (12.0, 0.3), (0.0, 6.0)])
 def test_a_slow_one_is_waited_for_though_its_updates_come_a_few_at_a_time(load_s, update_s):
-    with patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4), story(homes=(0,)) as run:
+    with (
+        patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4),
+        patch("headrace.core.settings.memory_budget.JOINING_UPDATES", 4),
+        story(homes=(0,)) as run,
+    ):
         run.train(20)
         run.wait(2.5)
         run.kill("trainer-0")
