@@ -7,10 +7,9 @@ none of that counts as goodput.
 
 import dataclasses
 import json
-import tempfile
 import zipfile
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -22,59 +21,17 @@ from msgspec.structs import replace
 
 from benchmarks.harness import figures
 from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
-from benchmarks.harness.faults import Strike
 from benchmarks.harness.layered import BACKWARD_SHARE
-from benchmarks.harness.records import Desk, Record
-from benchmarks.harness.watcher import Sweep
 from benchmarks.harness.workload import MB, Peer, Workload
-from benchmarks.scaling.links import read_links
-from benchmarks.scaling.machine import ROLES, Report
+from benchmarks.scaling import table
+from benchmarks.scaling.archive import Machine, read_machines
+from benchmarks.scaling.links import read_hardware, read_links
 from benchmarks.scaling.yardstick import SMALL_GRID, Exchange, yardstick
 from benchmarks.sst.goodput import summarize as summarize_peer
 from check.judge.measured import failures
 from headrace.ledger.history import VersionInfo
 
-TIMES = {"began", "ended", "asked", "served", "offered", "time"}  # the fields of records that are moments
 GAPS_LISTED = 5
-FROZEN_S = 1.5  # a machine whose watcher missed this long was paused
-
-
-class Machine:
-    def __init__(self, path: Path) -> None:
-        with ZipFile(path) as archive, tempfile.TemporaryDirectory() as scratch:
-            self.report = report = msgspec.msgpack.decode(archive.read("report"), type=Report)
-            (Path(scratch) / "notebooks").mkdir()
-            archive.extractall(scratch)
-            desk = Desk(Path(scratch))
-            self.workload = desk.workload()
-            self.notebooks: Notebooks = [(n, list(map(self._shift, own))) for n, own in desk.notebooks()]
-        self.sweeps = [
-            Sweep(
-                sweep["time"] - report.opens_at,
-                sweep["machine_cpu_s"],
-                *(Counter(sweep[name]) for name in ("sockets", "memory", "cpu_s")),
-            )
-            for sweep in report.sweeps
-        ]
-
-    def strikes(self) -> Iterator[Strike]:
-        """Its own, and pauses of the whole machine from outside."""
-        for strike in self.report.strikes:
-            began, ended = (moment - self.report.opens_at for moment in (strike.began, strike.ended))
-            yield dataclasses.replace(strike, began=began, ended=ended)
-        for before, after in pairwise(self.sweeps):
-            if after.time - before.time > FROZEN_S and 0 < before.time < self.workload.seconds:
-                yield Strike("pause", list(self.report.starts), before.time, after.time)
-
-    def cores(self) -> dict[str, float]:
-        """Busy on average in the window, by role. "machine" includes the kernel's work for the network."""
-        first, last = (min(self.sweeps, key=lambda s: abs(s.time - at)) for at in (0, self.workload.seconds))
-        spent = {**(last.cpu_s - first.cpu_s), "machine": last.machine_cpu_s - first.machine_cpu_s}
-        return {role: seconds / (last.time - first.time) for role, seconds in spent.items()}
-
-    def _shift(self, record: Record) -> Record:
-        moments = TIMES.intersection(record.__struct_fields__)
-        return replace(record, **{name: getattr(record, name) - self.report.opens_at for name in moments})
 
 
 def read_claims(records: Path) -> Claims:
@@ -150,7 +107,7 @@ def round_figures(evidence: Evidence) -> dict[str, list[float]]:
 
 def longest_gaps(evidence: Evidence, machines: list[Machine]) -> list[dict[str, float]]:
     """Each with what the machines did meanwhile: the longest stall of a core, and TCP's timeouts."""
-    seen = [machine.report.interference.shifted(-machine.report.opens_at) for machine in machines]
+    seen = [machine.interference for machine in machines]
     stalls, timeouts = [s for own in seen for s in own.stalls], [t for own in seen for t in own.timeouts]
     gaps = sorted(pairwise(figures.version_times(evidence).tolist()), key=lambda gap: gap[0] - gap[1])
     return [
@@ -164,12 +121,16 @@ def longest_gaps(evidence: Evidence, machines: list[Machine]) -> list[dict[str, 
     ]
 
 
+def version_time_s(times: Sequence[float], closes_at: float) -> float:
+    return float(max(np.diff(times).mean(), (closes_at - times[0]) / len(times)))
+
+
 def pace(evidence: Evidence) -> dict[str, float]:
     """From the window's first version on. A cut batch counts in part, and a last standstill counts."""
     times, training = figures.version_times(evidence), evidence.workload.training
     if len(times) < 2:
         return {"share": 0.0}
-    version_s = max(np.diff(times).mean(), (evidence.closes_at - times[0]) / len(times))
+    version_s = version_time_s(times, evidence.closes_at)
     samples = Counter()
     for offer in evidence.counted():
         samples[offer.version] += offer.size
@@ -239,13 +200,31 @@ def paused(machines: list[Machine]) -> list[list[Any]]:
     return [[s.names[0], round(s.began, 1), round(s.ended, 1)] for s in strikes]
 
 
+def peers_pace(workload: Workload, notebooks: Notebooks, links: list[float]) -> dict[str, Any]:
+    """As `pace`. DDP counts every gradient."""
+    ended = defaultdict(list)
+    for offer in (offer for trainer in gather_trainers(notebooks) for offer in trainer.offers if offer.step):
+        ended[offer.version].append(offer.step.ended)
+    times = sorted(at for at in map(min, ended.values()) if at <= workload.seconds)
+    if len(times) < 2:
+        return {"share": 0.0}
+    version_s = version_time_s(times, workload.seconds)
+    share = workload.training.compute_ms / 1000 / version_s
+    ours = {
+        "version_ms": round(1000 * version_s, 1),
+        "median_ms": round(1000 * float(np.median(np.diff(times)))),
+    }
+    return ours | {"share": round(share, 3)} | yardstick(exchange_of(workload), share, links, [])
+
+
 def judge_peer(
-    machines: dict[str, list[Machine]], workload: Workload, notebooks: Notebooks
+    records: Path, machines: dict[str, list[Machine]], workload: Workload, notebooks: Notebooks
 ) -> dict[str, Any]:
     everyone = machines["simulation"] + machines["training"]
     failed = [*absences(machines, workload, 0, with_keepers=False), *(m.report.error for m in everyone)]
     sweeps = [sweep for machine in everyone for sweep in machine.sweeps]
     return summarize_peer(workload, notebooks, 0.0, sweeps, list(filter(None, failed))) | {
+        "yardstick": peers_pace(workload, notebooks, read_links(records)),
         "machines": {role: machine_figures(machines[role]) for role in ("simulation", "training")},
         "paused": paused(machines["training"]),
         "late": sorted(name for machine in everyone for name in machine.report.late),
@@ -274,12 +253,14 @@ def compare(our_records: Path, peer_records: Path) -> dict[str, Any]:
     return {"peer_ratio": ratio, "failures": failed, "ours": ours, "peer": theirs}
 
 
-def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str, Any]:
-    machines = {role: [Machine(path) for path in records.glob(f"{role}-*.zip")] for role in ROLES}
+def judge(
+    records: Path, destroyed: int, small: Sequence[Path] = (), spoilt: Collection[int] = ()
+) -> dict[str, Any]:
+    machines = read_machines(records)
     everyone = [machine for some in machines.values() for machine in some]
     workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
     if everyone[0].report.system == "peer":
-        return judge_peer(machines, workload, notebooks)
+        return judge_peer(records, machines, workload, notebooks)
     evidence = Evidence(
         workload=workload,
         opens_at=0.0,
@@ -334,6 +315,7 @@ def judge(records: Path, destroyed: int, small: Sequence[Path] = ()) -> dict[str
         "killed": [[s.names[0], round(s.began, 1)] for s in evidence.strikes if s.action == "kill"],
         "destroyed": destroyed,
         "restarts": evidence.restarts(),
+        "time": table.measure(machines, evidence, read_hardware(records), spoilt),
         "gloo": gloo_figures(records),
         "promises_held": not failed,
         "failures": failed,

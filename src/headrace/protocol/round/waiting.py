@@ -5,12 +5,14 @@ The round (round.py) and the coordinator ask, and stay safe whatever the answers
     before a plan    for most stagers to catch up       `holds_back`    pacing.py
     while it stands  for stragglers' gradients          `choose`        deadline.py, pacing.py
                      for a trainer to begin one         `closes_in_s`   which stagers turn into a StartBy
+                     for a stager that is silent        `bears_with`    sum_times.py
     once it closes   for slices that do not arrive      `is_stuck`      stalls.py
 """
 
 import math
 from collections import deque
 
+from headrace.core.layout import Routes
 from headrace.core.messages import Status
 from headrace.protocol.round.deadline import PlanChoice, RoundDeadline, RoundHistory
 from headrace.protocol.round.pacing import Majority
@@ -27,6 +29,7 @@ class Waiting:
         self._least_grace_s, self._history, self._stalls = least_grace_s, RoundHistory(), Stalls()
         self._gradients_seen: dict[int, int] = {}  # by stager, so that each is counted once
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
+        self._silent_since: dict[int, float] = {}
         self._closed_at = 0.0
 
     # What happens.
@@ -59,7 +62,8 @@ class Waiting:
         if len(seen := self._gradients_seen) > len(survey.members):
             self._gradients_seen = {s: count for s, count in seen.items() if s in survey.members}
         self._summings_s.append(now - self._closed_at)
-        self._deadline.end(survey, planned, now)
+        self._history.sums.note_result(planned, self._closed_at, now)
+        self._deadline.end(now)
 
     # What to do.
 
@@ -87,6 +91,23 @@ class Waiting:
         """Whether new routes would waste nothing, or this plan has kept newcomers out for long enough."""
         is_early = not planned.progress and len(planned.partials) < MANY_PARTIALS
         return is_early or self._deadline.is_stale(planned, now)
+
+    def bears_with(
+        self, silent: set[int], planned: Planned, routes: Routes, queue_s: float, now: float
+    ) -> tuple[set[int], float]:
+        """Which of the plan's silent stagers are worth a longer wait, and how long a silence may be so far.
+
+        Most silences on busy machines are shorter than a redo. So each is borne for as long as giving up
+        would cost, which at worst doubles that cost. And a redo fills the links, so that pulses and answers
+        stand behind its slices: to give up whoever then seems silent would fill them once more.
+        """
+        self._silent_since = since = {stager: self._silent_since.get(stager, now) for stager in silent}
+        if planned.is_redo and now < planned.at + max(self._history.redo_s(routes), queue_s):
+            return silent, math.inf
+        cost_s = self._deadline.new_plan_s(planned, routes, now)
+        if cost_s <= self._least_grace_s:
+            return set(), 0.0
+        return {stager for stager in silent if now < since[stager] + cost_s}, cost_s
 
     def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the plan waits for nothing but the network."""
