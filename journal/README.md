@@ -54,13 +54,13 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. | [the last checks](last-checks.md) |
+| The outside check | Few of 20 new seeds have run on the present code. Seeds with attached runs have failed on crowded cores, and one of them found wrong particles, which is fixed. | [the last checks](last-checks.md) |
 | Size | `src/` has 97,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
 **Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
-Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises, and can fail a sound ensemble for a documented `ring_full`. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry

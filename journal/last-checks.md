@@ -2,22 +2,57 @@
 
 ## The outside check
 
-[Its own journal](outside-checks.md#seeds-27201-to-27220-at-commit-7369b1a0) has each failure's cause.
+**It has not passed on the present code, and most of the 20 new seeds were not run.** Two seeds ran at a time on four cores, where ranks waited for a core in about nine tenths of their calls' time, and a seed took 4 to 14 minutes.
+Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own journal](outside-checks.md) has earlier seeds.
 
-| Code | Result |
+| Seed | Commit | Result |
+|---|---|---|
+| 64112 | 2d90e66e | D5, for `ring_full`: [a fault of the judge](#a-ring-that-a-member-has-left) |
+| 27217 | 2d90e66e | R1: the check never asked for an attached run's samples. That call gives up while the first run's ledger is being read, and only launchers repeated it. |
+| 731401, 731403 | db785323 | Passed |
+| 64112 | 38653fc1 | Passed, with no `ring_full` |
+| 27217 | 38653fc1 | D5, for 51 samples: one reading of `status` took 13.6 s, and the judge knew no keep rate meanwhile. A rate now stands until the next reading, and those records pass. |
+| 731406, 93001 | 75667583 | Passed |
+| 37 | 75667583 | I9, D5, D17 and M2: [wrong particles in a run that lagged](#what-a-box-left-in-the-ring) |
+| 13, with 15 s of faults and no resume | 3357b10d | D4 and D5. Feeders were up to 11 s behind, so samples were `lagged` [with no fault](several-runs.md), or met a keep rate from over 10 s after their put. It did not show N203. |
+| 93002 | 3357b10d | Passed |
+
+Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
+
+### What a box left in the ring
+
+Seed 37 was the first run in which attached runs, kinds that span ranks and particles met. A run that lags copies its boxes out of the ring, and only the mesh's views moved to the copy.
+Particles were still read from the ring, which the rank had written over: trainers got wrong ones, and others were dropped as `corrupt`. The sort's index was written there too. Reading for that kind of fault found the weights, which drew the wrong tiles.
+`tests/puts/test_lagging.py` wipes the ring after each copy, and five of its eight cases failed before the fix.
+
+The same run's `piece_missing` came mostly as two more runs were starting, and fits the slow lender that d131b5eb has since mended. Its `ring_full` began before the fault that M2 blames, and went on after it. Neither was traced further.
+
+### A ring that a member has left
+
+Seed 64112's memory really was full. After a crash of everything the keep rate is 1, and with no stager its members left 20 to 66 MB each. By their receipts a node's rings then had about 192 MB, which is their share of `memory_mb`.
+Paused keepers alone did not provoke it: the rings peaked at 27 MB. With the stagers down from the start, eight rings were dropped, and the kernel showed 194 MB on each one's node.
+
+So the check reads an ensemble's rings from `/proc` twenty times a second, and the reason needs nine tenths of the limit while the feeder still has that ring. [The earlier rule](patches/ring-full-in-an-outage.patch) asked only for an outage.
+A ring that has been emptied stays open until its records are durable, so the judge cannot tell the very moment of a drop.
+
+That seed also once broke V11. All stagers died as version 225 was applied, and a fault that took that for health then killed all trainers but one. The mean had gone with the stagers, so nobody could compute 225 again, and V7 requires going back.
+
+### A second reading of the changed judges and tests
+
+| Found weaker | Now |
 |---|---|
-| 7369b1a0, just before the release 29413084 | 18 of 20 new seeds passed. One found a fault in the check's own team. The other, 27217, found bugs 7037, 3051 and 2054. |
-| 29413084 | Three ensembles showed 3051. Two also met [a fault of the check](outside-checks.md#an-ensemble-that-ends-amid-the-faults). |
-| Since that release, with stricter judges | [Those three passed](outside-checks.md#the-ensembles-again). Seed 27217 found [one more bug](outside-checks.md#a-feeder-that-dies-as-it-takes-a-ring), and passes with its fix. |
-| 1cdc1144 | 19 of seeds 64001 to 64020 passed, and 6, 37 and 42, which have two nodes. 64014 found samples lost with a feeder named `unknown`, which is fixed. |
-| 76a8de68 | 27217, 731401, 731403, 731406 and 64014 passed, and 19 of seeds 64101 to 64120. **64112 broke D5:** one member's 1,572 samples were dropped as `ring_full` during a fault of the keepers. The guide to ensembles allows that, and the judge knows no such cause. Whether that node's memory was really full has not been confirmed, and the judge is unchanged. |
+| H5 counted a stretch that was mostly trained on towards the held-out share, so its plant was caught only in runs of over 750 steps | Only whole stretches count |
+| `forgotten` was true of any attempt at the named steps | Not of a repeat that the command must spare, nor of an attempt that began later |
+| A weighted tile's own position was taken on trust, and only whole kinds' shares were compared | An index names one tile, and heavy tiles are used twice as often. The second needs seed 10 or 130, which has not run. |
+| Three tests of replays slowed the trainer that had just died. No replay was slow, and no blow fell inside one. | They slow the new one, and assert that it is still behind. That also kills the one survivor of the replay's three mutants. |
 
-All those runs had crowded cores, which can hide a two-node run's stall from R2 and R3.
+Found as strict: V11's exception for weights that overflowed, which C1 now forbids keeping; the mixes that `replayed` leaves out, whose updates do not fit; the stories without replays; the wait for two gradients;
+and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only for a few samples a step. `test_fatal_put` has a larger buffer, as 17 of its put's samples were otherwise shed before the fifth death.
 
-**A second reader's open points on the changed judges and tests:**
+**Still open:**
 
-- D5 excuses an attached run's drops until 10 s after its recovery from a fault, so for up to 70 s, where it was 10 s after the fault. It is far stricter before a fault, but a slow recovery now lengthens its own excuse.
-- H5 no longer sees too few draws from a stretch that was wholly lost. `begin` in `check/story.py` ignores its timeout for the feeders. The ledger's judge still raises if a settled run with no fault has no ending.
+- D5 excuses an attached run's drops until 10 s after its recovery from a fault, so for up to 70 s. A slow recovery lengthens its own excuse, and only R1 bounds it.
+- H5 cannot see too few draws from a stretch that was wholly lost.
 - A sleep of 501 ms in a put is no violation of the audit's, so only B1 sees it.
 - No test of real processes calls `retrain(source="best")`, though one exports the best.
 - [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
