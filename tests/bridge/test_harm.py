@@ -188,10 +188,13 @@ def test_a_writer_that_the_gate_protects_needs_no_setting(rig):
     assert rig.finish(run).totals()["used"]
 
 
-def test_a_bridge_that_is_given_a_file_says_that_it_waits_for_a_stream(rig):
-    (rig.root / "data.h5").touch()
-    bridge = rig.start(alone(rig, stream="data.h5"), stderr=subprocess.PIPE)
-    assert f"reads no file, such as {rig.root}/data.h5" in bridge.stderr.readline()
+@pytest.mark.parametrize(
+    ("name", "said"), [("data.h5", "use `headrace replay {}"), ("data.out", "reads no file, such as {}")]
+)
+def test_a_bridge_that_is_given_a_file_says_what_it_reads(rig, name, said):
+    (rig.root / name).touch()
+    bridge = rig.start(alone(rig, stream=name), stderr=subprocess.PIPE)
+    assert said.format(rig.root / name) in bridge.stderr.readline()
 
 
 def test_a_bridge_that_cannot_read_its_writers_answer_says_so_and_ends(rig):
