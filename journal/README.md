@@ -46,7 +46,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
-| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run, and nothing has run on machines since the new slices. A lossy node (N84), standstills (N58), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, stragglers that cannot be cut off: see [where the time goes](where-the-time-goes.md). A lossy node (N84), standstills (N58), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Fast links | Half of tuned Gloo's rate, for a target of twice. A stager's Python at 1 M is as it was, and libfabric was not begun. | [the exchange](exchange-roofline.md) |
 | The trainers' pace | The three mid-size cases gain 1.06 to 1.17, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
@@ -54,13 +54,13 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds passed before the work on pace and scale, and a second reader has open points. Only single seeds have run since. | [the last checks](last-checks.md) |
+| The outside check | Few of 20 new seeds have run on the present code. Seeds with attached runs have failed on crowded cores, and one of them found wrong particles, which is fixed. | [the last checks](last-checks.md) |
 | Size | `src/` has 97,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
 **Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
-Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises, and can fail a sound ensemble for a documented `ring_full`. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry
@@ -89,6 +89,6 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Cuts among stagers | [hails](hails.md) |
 | Slow nodes among crowded links | [crowded-links](crowded-links.md) |
 | A large grid under faults | [stale-statuses](stale-statuses.md) |
-| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [leaders-order](leaders-order.md), [offers](offers.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
+| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [leaders-order](leaders-order.md), [offers](offers.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md), [where-the-time-goes](where-the-time-goes.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
