@@ -182,7 +182,7 @@ class Membership:
         """`commit_log` is only read. `now` counts only the time in which this process was running."""
         self._commit_log, self._config = commit_log, config
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
-        self.needy: set[int] = set()  # of those: their last status needs help
+        self.needy: set[int] = set()  # of those: their last status needs help, or has a trainer that would leave
         self._unheard: set[int] = set()
         self._staffed: set[str] | None = None  # see `staffed_nodes`
         self.heartbeat = 0
@@ -414,7 +414,8 @@ class Membership:
         was_staffed, seen.status = seen.may_have_trainers, status
         if was_staffed != seen.may_have_trainers:
             self._staffed = None
-        (self.needy.add if status.needs_help else self.needy.discard)(status.stager)
+        is_waiting = status.needs_help or status.node.leavers  # for what only a heartbeat brings
+        (self.needy.add if is_waiting else self.needy.discard)(status.stager)
         self._unheard.discard(status.stager)
         self._accused.discard(status.stager)
         self._uncallable.discard(seen.member.node)
@@ -569,7 +570,7 @@ class HeartbeatSkipping:
 
     While versions come on time, every stager shows that it is alive by submitting gradients, and a heartbeat
     only takes cores from the round. So most are left out, and the rest go out while the trainers compute. As
-    soon as a version is late, or any stager needs help, every heartbeat is sent again.
+    soon as a version is late, a stager needs help or a trainer asks to leave, every heartbeat is sent again.
     """
 
     def __init__(self, now: float) -> None:
