@@ -27,7 +27,7 @@ from headrace.core.messages import (
 from headrace.core.messages.rows import ResultHeld
 from headrace.core.monitoring.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
-from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums, is_sealed
+from headrace.stager.row_reports import RowPacker, has_slow_transit, holding_in, is_only_of_sums, is_sealed
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -75,6 +75,7 @@ class GroupRelay(Receiver):
         self._holdings: list[ResultHeld] = []
         self._flush_at = float("inf")
         self._is_pressing = False  # the round may be waiting for the report that is then due
+        self._has_slow_transit = False  # among the unsent
         self.pulses = PulseWatch()
         keeper.receiver = self
 
@@ -127,9 +128,11 @@ class GroupRelay(Receiver):
             and (held := holding_in(before, message, self._latest.values(), self._copies_wanted))
         ):
             self._holdings.append(held)
+        if before and self._packs and has_slow_transit(before, message):
+            self._has_slow_transit = True
         if assignment.first_relay != self._view.me:
             self._flush_within(assignment.heartbeat_s / 4)
-        elif before and self._packs and is_only_of_sums(before, message):
+        elif before and self._packs and is_only_of_sums(before, message) and not self._has_slow_transit:
             self._flush_within(assignment.heartbeat_s)
         elif before and self._is_urgent(before, message, assignment):
             self._is_pressing = True
@@ -137,6 +140,9 @@ class GroupRelay(Receiver):
         else:
             self._flush_within(assignment.heartbeat_s / 16)
         if self._holdings and not self._is_pressing and is_sealed(assignment, self._latest):
+            if self._has_slow_transit:
+                self._is_pressing = True
+                return self._flush_within(0)
             self._send(GroupReport([], holdings=tuple(self._holdings)))
             self._holdings = []
 
@@ -213,7 +219,7 @@ class GroupRelay(Receiver):
             if self._event_batches and not self._is_pressing:
                 report.event_batches, self._event_batches = tuple(self._event_batches), []
             self.keeper.send(report)
-            self._unsent, self._holdings = {}, []
+            self._unsent, self._holdings, self._has_slow_transit = {}, [], False
         self._flush_at, self._is_pressing = float("inf"), False
 
     def _regroup(self, layout: Layout) -> None:

@@ -13,6 +13,9 @@ goes by itself if the leader would otherwise wait for it:
 Every row has its result at about the same time, just as the leader decides. So a status with no other news
 than that waits for the next report, and a `ResultHeld` of a few bytes goes ahead of it. Nothing can be
 decided before the row's offer is sealed, so that word waits until then, and shares its report.
+
+Slow nodes are judged at the decision, and the next round's statuses have other transits. So a status with a
+slow transit does not wait, nor does word of a result overtake it.
 """
 
 from collections import defaultdict
@@ -22,6 +25,7 @@ from msgspec import msgpack
 
 from headrace.core.messages import Assignment, GroupReport, Status
 from headrace.core.messages.rows import PackedRow, ResultHeld, RowOffer
+from headrace.protocol.round.slow_nodes import ALLOWANCE
 
 WITNESSES = 2
 
@@ -33,6 +37,12 @@ def is_only_of_sums(before: Status, status: Status) -> bool:
         status.node,
         status.catch_up,
     ) == (before.gradients, before.node, before.catch_up)
+
+
+def has_slow_transit(before: Status, status: Status) -> bool:
+    """Whether it tells of a new one that is long enough to count against a node (slow_nodes.py)."""
+    least_s, known = ALLOWANCE * status.gradients.compute_s, before.sums.transits
+    return any(0 < least_s < transit[1] and transit not in known for transit in status.sums.transits)
 
 
 def is_sealed(assignment: Assignment, latest: Mapping[int, Status]) -> bool:
