@@ -8,7 +8,7 @@ When every trainer died, the run went back to its last commit, though the stager
 | With replays, and with [controls for the trials](bad-samples.md#trainers-that-die-anyway) | 0 | 9 | 0 of 286 |
 | Target | 0 | 4 | |
 
-These are one run each, on four cores of a very busy machine. That model's updates all fit in the log, so the whole gain is the replay's, and none is from the updates that are kept beside it. Those have been run only in the simulator.
+These are one run each, on four cores of a very busy machine. That model's updates all fit in the log, so the whole gain is the replay's, and none is from the updates that are kept beside it.
 
 ## The replay
 
@@ -37,6 +37,24 @@ The log has 256 updates, or 256 MB. That is 13 s at 20 versions a second, and tw
 
 Committed updates go one for one as new ones come, since freeing them at each commit would have the pages touched anew in every cycle. The sample buffers give up room only as the store grows.
 The leader hears what is in the stores only while the run has no replica. What the store costs a large model's first rounds, in page faults, was not measured.
+
+## Against a plain loop
+
+Replays were run as real processes, and every version was worked out again in plain PyTorch from the recorded batches. The model had batch norm, a `RunningNorm`, a scheduler, an average and a step hook.
+Every trainer was killed at once just after a commit, a resume at another rate and a retrain, and also as a retrain or a drain began. Each row is one run, on four cores of a very busy machine.
+
+| Parameters, stagers | Wire | Also | Versions | Worst weight's error |
+|---|---|---|---|---|
+| 1,000 on 2 | float32 | A resume, a retrain, and a schedule that was edited | 724 | 6e-7 |
+| 1,000 on 2 | float32 | Two retrains and a drain | 179 | 7e-8 |
+| 10 M on 3 | float32 | Twelve pauses and two kills of stagers | 78 | 4e-6 |
+| 10 M on 3 | bfloat16, under TLS | Two pauses and a kill | 52 | 4e-3 |
+| 10 M on 3 | int8 | Stagers and keepers paused and killed | 51 | 2e-3 |
+
+The plain loop does not round as the narrow wires do, so the last two rows would show only a gross error. No version had two sets of weights.
+
+The int8 run found a bug (N225). Its second replay ended at version 7, though the stores had room for about 13. With a large model, stagers take turns to hold updates longer in their logs, so updates leave a log out of order.
+The store took them as they came, so later ones filled it and left holes among the first. It now gives up its latest for an earlier one. The story of the bound had only one stager, which takes no turns.
 
 ## Left open
 
