@@ -54,7 +54,7 @@ Every trainer was killed at once just after a commit, a resume at another rate a
 The plain loop does not round as the narrow wires do, so the last two rows would show only a gross error. No version had two sets of weights.
 
 The int8 run found a bug (N225). Its second replay ended at version 7, though the stores had room for about 13. With a large model, stagers take turns to hold updates longer in their logs, so updates leave a log out of order.
-The store took them as they came, so later ones filled it and left holes among the first. It now gives up its latest for an earlier one. The story of the bound had only one stager, which takes no turns.
+The store took them as they came, so later ones filled it and left holes among the first. It now gives up its latest for an earlier one, and a like run got to version 14. The story of the bound had only one stager, which takes no turns.
 
 ## Left open
 
