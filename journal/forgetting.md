@@ -52,11 +52,14 @@ Saved files are not rewritten: they may be on other machines' disks.
 - **A step that was done again went too.** After `put(49)`, `forget(49, 49)` and `put(49)`, the second put had the first one's incarnation, unless it had a `part`. That is just what a solver does with a rejected step.
   A put of a step that the rank has just forgotten now begins an incarnation.
 - **A run that was attached late missed the start,** since only a ring's opening told the leader of it. A later start's `forget` then left that start's samples in the attached run. A ring's first put now tells of it too.
+- **The checkpoint that it advised could go before the retrain began,** in 2 of 20 runs on crowded cores with a commit every second. The command now has the leader hold it, as a retrain does.
 - **N195 stays.** Naming all of a rank's lives *but* the later ones would need no table, but a later start's samples can reach a stager before the order that spares them, so sound ones would go.
   Incarnations that rise with the start would end it, but 32 of their 62 bits count rewinds, and starts by hand have no number.
 
-Both were found by reading. Two ranks on two feeders then put windows of a `domain` with particles, shared arrays, weights and `wants`, crashed, forgot 20 steps in their next start, and did one step again.
+The first two were found by reading. Two ranks on two feeders then put windows of a `domain` with particles, shared arrays, weights and `wants`, crashed, forgot 20 steps in their next start, and did one step again.
 The first run and one that was attached late each used 1,068 windows of those steps, all equal to NumPy's, and none with a forgotten state.
+
+The same trials found that [a retrain dropped what a stager had handed on](bugs/retrain-drops-a-bequest.md).
 
 ## What was run
 

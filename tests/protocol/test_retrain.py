@@ -27,6 +27,7 @@ from headrace.core.stored.records import RetrainRequest, TrainOn
 from headrace.protocol.replica.first_weights import REPLACED
 from headrace.stager.samples.undone import uses_in
 from tests.protocol.script import KEEPERS, story
+from tests.protocol.test_farewell import ROOMY, end_politely
 from tests.protocol.test_remembering import share_from
 from tests.simulator.retraining import retrain
 from tests.simulator.training import NO_SOURCE
@@ -106,6 +107,20 @@ def test_what_is_no_longer_held_is_recorded_as_rolled_back():
         run.restart("stager-0")
         until_training(run, begin(run, "scratch"))
         assert run.close_and_audit().ledger.totals()["dropped"]["rolled_back"]
+
+
+@pytest.mark.parametrize(("homes", "is_resumed"), [((0, 1), True), ((0, 1, 2), False)])
+def test_what_stagers_have_handed_on_as_they_left_is_served_again(homes, is_resumed):
+    with trained(homes, staging=ROOMY["staging"] | {"carry_over_mb": 50}) as run:
+        if is_resumed:
+            requeue(run)
+        for post in run.site.of("stager"):
+            end_politely(run, post.name)
+            run.start(post.name)
+            run.wait(3)
+        until_training(run, begin(run, "scratch"))
+        run.wait(5)
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
 
 
 def test_what_is_left_of_an_earlier_job_keeps_the_weight_of_all_of_it():

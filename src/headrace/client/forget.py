@@ -78,9 +78,7 @@ def forget(
     write_note(run.directory, order := Forgetting.of(first, last, lives))
     is_live = _tell_leader(run, (order,))
     first_use = _first_use(Ledger.open(run.directory), order, status_of(run).get("window_steps", 0))
-    source = (
-        None if first_use is None else _sound_start(Source.with_records(run, False, None).pointer, first_use)
-    )
+    source = None if first_use is None else _hold_sound_start(run, first_use, is_live)
     return ForgetReport(is_live, has_spared, first_use, source)
 
 
@@ -154,6 +152,17 @@ def _first_use(ledger: Ledger, order: Forgetting, reach: int) -> int | None:
             if put.step in steps and any(put.incarnation in each for each in by_rank.get(put.rank, ())):
                 versions |= {fate.version or 0 for _, _, fate in judged.spans(place) if fate.state == "used"}
     return min(versions, default=None)
+
+
+def _hold_sound_start(run: Run, first_use: int, is_live: bool) -> int | str:
+    """A live run thins its checkpoints at each commit, so it is asked to keep that one for a while."""
+    source = _sound_start(Source.with_records(run, False, None).pointer, first_use)
+    while is_live and isinstance(source, int):
+        answer = ask(run, Ask(keep_checkpoint=source), reply_s(GIVE_UP_S)).answer
+        if not answer or (left := _sound_start(answer.pointer, first_use)) == source:
+            break
+        source = left
+    return source
 
 
 def _sound_start(pointer: CommitPointer | None, first_use: int) -> int | str:

@@ -44,6 +44,9 @@ class Bequest(Message):
 class PastBlock(Cargo):
     label: Label
     schema: bytes
+    # In a bequest, as the giver's block was. The heir then serves it again after a retrain, in its place.
+    is_original: bool = False
+    is_carried: bool = False
 
 
 class PastSent(Message):

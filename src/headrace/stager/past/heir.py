@@ -4,7 +4,7 @@ from itertools import chain
 
 from headrace.core.columns import Columns
 from headrace.core.messages.past import Label, StandsFor
-from headrace.core.samples import SampleSet, Span
+from headrace.core.samples import PutId, SampleSet, Span
 from headrace.core.stored.eras import Use, place_of
 from headrace.core.stored.undoing import Undone
 from headrace.stager.past.choices import Reservoirs
@@ -47,7 +47,11 @@ class Heir:
     ) -> None:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self.eras: tuple[list[int], list[int]] = [], []
-        self._known = SampleSet()
+        self._known, self._own = (
+            SampleSet(),
+            SampleSet(),
+        )  # all that it has; and, for a bequest, its non-copies
+        self._copies: dict[PutId, list[StoredBlock]] = {}  # which give way to what a bequest has of them
         # By era: how many samples a used one of worth 1 stands for here. A bequest must not swamp those.
         replays, self._units = reservoirs[Use.REPLAY], dict[int, float]()
         for at, stratum in enumerate(replays.strata if is_bequest else ()):
@@ -59,10 +63,17 @@ class Heir:
             for era in held.eras if undone or is_bequest else held.thin_eras():
                 self.eras[use].append(era.number)
                 for block in held.stratum(era.number).blocks:
+                    if is_bequest and block.is_copy:
+                        self._copies.setdefault(block.span.put, []).append(block)
                     for lo, hi in block.seen:
-                        self._known.add(Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
+                        self._known.add(span := Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
+                        if is_bequest and not block.is_copy:
+                            self._own.add(span)
 
-    def take(self, label: Label, columns: Columns) -> None:
+    def take(
+        self, label: Label, columns: Columns, is_original: bool = False, was_carried: bool = False
+    ) -> None:
+        """The last two are as in PastBlock."""
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
         is_carried, is_used = self._undone is not None, label.use == Use.REPLAY
         admitted = self._outdated.admit(span.put.kind, columns, label.load)
@@ -70,14 +81,19 @@ class Heir:
             return
         if is_used and not is_carried and label.used_in in _undone_versions(view):
             return
-        if not (new := [(lo - span.lo, hi - span.lo) for lo, hi in self._known.add(span)]):
+        ranges = self._known.add(span)
+        if is_original or was_carried:
+            ranges = self._own.add(span)
+            self._drop_copies(span)
+        if not (new := [(lo - span.lo, hi - span.lo) for lo, hi in ranges]):
             return
         data = view.memory.take(len(columns.data))
         data[:] = columns.data
         block = StoredBlock(span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, 0.0, [])
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
-        block.is_carried, block.worth, block.load = is_carried, label.worth or 1.0, label.load
+        block.is_carried, block.is_bequeathed = is_carried or was_carried, is_original
+        block.worth, block.load = label.worth or 1.0, label.load
         block.worth /= self._units.get(label.era, 1.0) if is_used else 1.0
         block.luck = reservoir.key_for(block)
         if is_used:
@@ -87,6 +103,17 @@ class Heir:
         else:
             reservoir.add(block)
         reservoir.shrink()
+
+    def _drop_copies(self, span: Span) -> None:
+        reservoir = self._reservoirs[Use.REPLAY]
+        for block in (block for block in self._copies.get(span.put, ()) if block in reservoir):
+            first, stop = span.lo - block.span.lo, span.hi - block.span.lo
+            rest = (each for lo, hi in block.seen for each in ((lo, min(hi, first)), (max(lo, stop), hi)))
+            if (seen := [(lo, hi) for lo, hi in rest if lo < hi]) != block.seen:
+                reservoir.remove(block)
+                block.seen = seen
+                if seen:
+                    reservoir.add(block)
 
     def credit(self, stands_for: StandsFor) -> None:
         """Call it once a source's whole draw has been taken."""

@@ -3,22 +3,26 @@
 It asks one at a time, in random order, and each sends at a pace that leaves room for rounds. Nothing waits
 for it, and no fate depends on it: these samples have been used or held out already.
 
-A stager that is about to end sends all that it has, unasked, as a *bequest*.
+A stager that is about to end sends all that it has, unasked, as a *bequest*. Each piece goes to one heir,
+whose block is then no copy unless the giver's was, so a retrain still finds it.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from heapq import nlargest
 
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
+from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import MB
+from headrace.core.stored.eras import Use
 from headrace.core.transfer.files import SILENCE_S, Standstill
 from headrace.stager.past.choices import Reservoirs, fair_draw
 from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples
+from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.view import View
 from headrace.storage.sample_files import Piece
@@ -47,7 +51,7 @@ def _take(heir: Heir, message: Message, payload: Bytes) -> bool:
         columns = Columns(message.schema, len(message.label.span), payload)
     except ValueError:
         return False
-    heir.take(message.label, columns)
+    heir.take(message.label, columns, message.is_original, message.is_carried)
     return True
 
 
@@ -118,6 +122,13 @@ class Gift:
     stands_for: StandsFor
     restore: tuple[int, int]
     standstill: Standstill
+    own: dict[PutId, list[StoredBlock]] = field(
+        default_factory=dict
+    )  # in a bequest: those that are no copies
+
+    def block_of(self, span: Span) -> StoredBlock | None:
+        blocks = self.own.get(span.put, ())
+        return next((b for b in blocks if any(lo <= span.lo - b.span.lo < hi for lo, hi in b.seen)), None)
 
 
 class Legatee(Receiver):
@@ -154,11 +165,14 @@ class Giver(Receiver):
         eras = [era.number for era in self._reservoirs[0].eras]
         nbytes = [min(each.nbytes + 1, len(heirs) * _most_bytes(each)) for each in self._reservoirs]
         pieces, _ = fair_draw(self._reservoirs, (eras, eras), nbytes, view.host.random)
+        own: dict[PutId, list[StoredBlock]] = {}
+        for block in (block for block in self._reservoirs[Use.REPLAY].blocks if not block.is_copy):
+            own.setdefault(block.span.put, []).append(block)
         for heir in heirs:
             self._heirs.add(link := view.dial(heir, "past", self))
             link.send(Bequest(_restore(view)))
             self._gifts[link] = Gift(
-                pieces, ({}, {}), _restore(view), Standstill(link, view.clock, SILENCE_S)
+                pieces, ({}, {}), _restore(view), Standstill(link, view.clock, SILENCE_S), own
             )
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -196,7 +210,11 @@ class Giver(Receiver):
     def _send(self, link: Link, gift: Gift) -> None:
         nbytes = 0
         for count, (label, schema, parts) in enumerate(gift.pieces, 1):
-            link.send(PastBlock(checksum(*parts), label, schema), *parts)
+            own = gift.block_of(label.span)
+            is_carried = bool(own and own.is_carried)
+            link.send(
+                PastBlock(checksum(*parts), label, schema, bool(own) and not is_carried, is_carried), *parts
+            )
             nbytes += sum(map(len, parts))
             if nbytes >= TICK_BYTES or count >= TICK_BLOCKS:
                 return

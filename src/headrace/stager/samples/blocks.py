@@ -45,6 +45,7 @@ class StoredBlock:
     # For one from a file or another stager, as in Label. A stager's own have 0 for both.
     worth: float = 0.0
     load: float = 0.0
+    is_bequeathed: bool = False  # the original, from a stager that has ended
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
 
@@ -62,7 +63,7 @@ class StoredBlock:
     @property
     def is_copy(self) -> bool:
         """From another stager, which has the original."""
-        return self.worth > 0 and not self.is_carried
+        return self.worth > 0 and not (self.is_carried or self.is_bequeathed)
 
     @property
     def waiting(self) -> int:
