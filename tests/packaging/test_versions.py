@@ -28,7 +28,7 @@ MESSAGES = {
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
-    9: "15d316c14d740fce",
+    9: "e4bb0f771f20678d",
 }
 
 RECORDS = {
