@@ -22,6 +22,7 @@ All keepers were to stay until every member on record had acknowledged the close
 
 **The keepers leave together.** A heartbeat says whether its keeper is *needed*, and all stay while any is, or for 10 s after such a one falls silent. A keeper is needed while it sends the last checkpoint (N60).
 The leader is needed while it awaits a *straggler* (N63): a node that was lost less than `wait_for_node_s` ago, has not joined since, and has a trainer that sees no keeper's directory.
+That alone kept keepers up to 60 s after a close, and the outside check's R6, which allows 40, failed on two seeds. So the stay also ends 30 s after the close.
 That is the only kind of process that a keeper can give something which it could get nowhere else. So a run on one file system, as under Slurm, never waits for a lost node.
 
 **What was started by hand gives up** after `run.give_up_s` (N62), with status 4. The default of three days is a choice: the process may be a feeder in a job of its own, whose training job is queued.

@@ -65,9 +65,10 @@ log = logging.getLogger(__name__)
 NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
 MOST_FAREWELLS = 8  # see client/close_detector.py
 CHECKPOINTS_TOLD = 4  # the latest commit is among so many of the newest on a disk
+LONGEST_STAY_S = 30.0  # after the close, for a node that has yet to call
 STAYING = (
     "Staying for %s, which missed the close and sees no keeper's directory, "
-    "until training.wait_for_node_s after its loss."
+    "until training.wait_for_node_s after its loss, or for 30 s if that is sooner."
 )
 
 
@@ -155,8 +156,13 @@ class Keeper(Receiver):
 
     def is_needed(self) -> bool:
         """See election.py. Call it often."""
-        is_wanted = self._blobs.checkpoints.has_readers() or bool(self.leader and self.leader.awaited_nodes)
+        is_awaiting = self.leader and self.leader.awaited_nodes and self._since_close_s < LONGEST_STAY_S
+        is_wanted = self._blobs.checkpoints.has_readers() or bool(is_awaiting)
         return is_wanted and self.pointer.phase is Phase.CLOSED
+
+    @property
+    def _since_close_s(self) -> float:
+        return self._host.now() - self._closed_at if self._close == self.pointer.close else 0.0
 
     def must_be_spared(self) -> bool:
         return self.is_needed() or self._election.is_any_needed(self._peers.clock())
