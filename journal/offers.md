@@ -90,6 +90,18 @@ A relay also still tells of two results among 12 rows or fewer, and of one among
 
 The new timing showed an old fault. A sample of a [fatal put](bad-samples.md) that had failed its trial could be tried again, which cost a sixth trainer and showed nothing. Untried samples now come first.
 
-It also moved two tests of `tests/simulator/test_fair_over_time.py` out of their bounds, and they have not been mended.
+Three simulator tests then failed. The first guess, that the leader no longer saw slow transits, was right for one.
+
+| What was seen | The cause | The mend |
+|---|---|---|
+| A node with a thin link out was relieved, and never sidelined | New with the second step. Its slice is the last to arrive, so the status that has the 33 ms transit has news only of sums. That waited at the relay, word of the result overtook it, and the next round's status replaced it. The leader saw the transit in 8 rounds of 8 before the relief, in the first after it, and in none of the next 50. | A new transit of over 3% of the stager's compute time, the allowance in `slow_nodes.py`, does not wait, and word of a result goes with it. |
+| Seed 800001 made no version for 10 s | Old. All trainers asked to leave. Their commit and their answers each begin at a heartbeat, and heartbeats of 0.97 s were being skipped: the next two came after 4.3 and 6.8 s. | None is skipped while a trainer asks to leave. With that alone, the seed recovers in 2.7 s. |
+| A lossy node's healthy peer owned nothing | Old. One slice was lost twice and took 0.6 s. At 0.57 s the link was taken for broken, which relieves both ends for 200 rounds. | If one end is then sidelined for late slices, the other is let off. That alone mends the run that failed. |
+
+Where slices usually take over 3% of the compute time, rows now send about as many reports as in the first step [reasoned]. That was not timed.
+Sending transits with word of a result was considered. It would add no report, but show only the holders' links.
+One thing was seen and left: after an outage, skipping takes the whole outage for the gap between versions, so up to six heartbeats are still skipped when the next version is late.
+
+The new timing also moved two tests of `tests/simulator/test_fair_over_time.py` out of their bounds, and they have not been mended.
 At a load of 1.3 (N170), stagers should thin under a quarter of what the ranks shed. Of eight other seeds, two miss that before this change (0.29, 0.41) and two after it (0.57, 0.65). The test's own seed now has 1.45.
 And after a short flood, the sum of 1 / chance over four seeds is 0.970, where 0.975 is asked. That one was not traced.

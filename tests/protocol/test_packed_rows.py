@@ -11,7 +11,7 @@ from headrace.core.messages import GroupReport
 from headrace.core.messages.assignment import RoundOrders
 from headrace.core.messages.rows import PackedRow, ResultHeld, RowOffer
 from headrace.protocol.round.rows import Rows
-from headrace.stager.row_reports import RowPacker, holding_in, is_only_of_sums
+from headrace.stager.row_reports import RowPacker, has_slow_transit, holding_in, is_only_of_sums
 from tests.protocol.rig import Leader, computing, sealed, status
 
 
@@ -88,6 +88,13 @@ def test_the_leader_is_told_at_once_where_the_main_trainer_is_and_that_it_has_go
 def test_a_status_waits_only_if_nothing_but_its_sums_is_new():
     befores = sealed(1), computing(1), sealed(1, heartbeat=-1), sealed(1, lacks=3), sealed(1, replicas=0)
     assert [is_only_of_sums(before, sealed(1, update=9)) for before in befores] == [True, *[False] * 4]
+
+
+def test_only_a_new_transit_that_could_count_against_a_node_cannot_wait():
+    before, *later = (status(1, transits=((2, 0.03), *more)) for more in ([], [], [(3, 0.001)], [(3, 0.02)]))
+    for each in later:
+        each.gradients.compute_s = 0.1
+    assert [has_slow_transit(before, each) for each in later] == [False, False, True]
 
 
 @pytest.mark.parametrize(("wanted", "expected"), [(1, [1, 4]), (2, [1, 2, 4])])

@@ -46,6 +46,14 @@ def test_two_slow_nodes_do_not_frame_the_peers_that_they_share():
     assert slow.relieved == slow.sidelined == {1, 6}
 
 
+@pytest.mark.parametrize(("transit_s", "relieved"), [(0.2, {1}), (0.002, {1, 2})])
+def test_one_end_of_a_broken_link_is_let_off_if_the_other_proves_slow(transit_s, relieved):
+    verdicts = rounds(16, lambda ends, slow: transit_s if 1 in ends and slow.relieved else 0.002, 10)
+    next(verdicts).relieve({1, 2}, range(1, 17), ROUND_S, ROUND_S)
+    *_, slow = verdicts
+    assert slow.relieved == relieved
+
+
 def test_jitter_is_no_second_witness_against_the_peer_of_a_lossy_node():
     def transit_s(ends, _):
         return 0.2 if ends == {1, 2} else 0.005 if ends == {2, 3} else 0.002

@@ -70,13 +70,14 @@ class _Record:
     debt_s: float = 0.0
     others_s: float = 0.0  # what the latest `FEW` other owners are all late by in a round, on average
     why: str = ""
+    other_ends: set[int] = field(default_factory=set)  # if a broken link is all that it is relieved for
     is_holding_up: bool = False  # it has run up debt while the open round was overdue
     late_s: float = 0.0  # the most that its slices have been late by meanwhile
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
     def step_down(self, why: str, is_sidelined: bool, round_s: float, now: float, stake: float = 1.0) -> None:
-        self.debt_s, self.why = _limit_s(round_s) / 2, why
+        self.debt_s, self.why, self.other_ends = _limit_s(round_s) / 2, why, set()
         self.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
         if is_sidelined:
             self.sidelined.impose(stake * max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
@@ -150,6 +151,8 @@ class SlowNodes:
             record = self._records.setdefault(stager, _Record())
             record.step_down(BROKEN_LINK, False, round_s, now)
             record.debt_s = 0.0
+            if stager not in self.relieved:
+                record.other_ends = ends - {stager}
         self._choose(members, now)
 
     def inherit(self, statuses: list[Status], members: Collection[int], now: float) -> None:
@@ -226,6 +229,7 @@ class SlowNodes:
                 is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
                 is_both = stager in self.relieved or is_held_up or stake > 1
                 record.step_down(why, is_both and not is_one_pause, round_s, now, stake)
+        self._acquit(now)
         before = self.relieved
         self._choose(members, now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial
@@ -234,6 +238,13 @@ class SlowNodes:
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
         self._silences_s = {stager: self._silences_s[stager] for stager in self._silent_in}
+
+    def _acquit(self, now: float) -> None:
+        """A link that loses packets may look broken. If one end then proves slow, the other is let off."""
+        records = self._records
+        slow = {s for s, each in records.items() if each.why == LATE_SLICES and now < each.sidelined.until}
+        for stager in [s for s, each in records.items() if each.other_ends and each.other_ends <= slow]:
+            del records[stager]
 
     def _unexplained(self, status: Status) -> Slowest:
         """Its transits, less those that a silence of either end may have held up."""

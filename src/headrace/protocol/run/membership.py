@@ -182,7 +182,9 @@ class Membership:
         """`commit_log` is only read. `now` counts only the time in which this process was running."""
         self._commit_log, self._config = commit_log, config
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
-        self.needy: set[int] = set()  # of those: their last status needs help, or has a trainer that would leave
+        self.needy: set[int] = (
+            set()
+        )  # of those: their last status needs help, or has a trainer that would leave
         self._unheard: set[int] = set()
         self._staffed: set[str] | None = None  # see `staffed_nodes`
         self.heartbeat = 0
