@@ -31,7 +31,7 @@ The ms are from `--trace`; `churning`'s are worked out from its phases. The roof
 **The optimizer alone takes 60 ms here.** Eight trainers make its eight passes over 128 MB at 130 GB/s, through the one memory that they share. So `hooked` can reach 0.61, and `churning` 0.77 before any outage.
 Only `heavy` can meet its target, with a sum of 60 ms. On real nodes each trainer has a memory of its own, and one replica's step takes 30 ms on four cores.
 
-**No deadline helps.** A leader that knew every gradient's time beforehand, and could leave any out for free, gains at most 0.007 in that model.
+**A better deadline cannot beat that.** A leader that knew every gradient's time beforehand, and could leave any out for free, gains at most 0.007 in that model.
 
 ## What was built
 
@@ -69,6 +69,12 @@ One replica of 32 M parameters under fused Adam, on four cores of a busy machine
 
 `churning` ran so too, but on a host that was short of cores, where the old code's share drifted from 0.32 to 0.49. In each pair the two restarted trainers were back sooner, by 0.1 to 5.9 s.
 
+## A gradient that is slow throughout: a patch
+
+In every run of `hooked` the same three rounds ended 230 to 470 ms late, and without their slowest gradient. A stager takes a lag to stay as it is, so such a gradient is awaited, and is then left out after all.
+[The patch](patches/slow-throughout.patch) expects a lag to go on growing if it has grown in both passes. It gave shares of 0.481, 0.536 and 0.541, and losses of 0.138, 0.103 and 0.095. The first was a new machine's first run of that size, as was the 0.467 above.
+It was not run in turn with the code before it. Three tests failed in the first quarter of `tests/protocol` and `tests/simulator`, and they were neither identified nor tried without it. So it is not in the package, and is the next thing to try.
+
 ## What stands in the way
 
 | Cause | Measured | What it would take |
@@ -78,7 +84,7 @@ One replica of 32 M parameters under fused Adam, on four cores of a busy machine
 | Python for each tensor | With 25 M parameters in 300 tensors, 38 ms of an update's 81, on busy cores. No line has over a tenth of that. | Planning during the wait for the decision, which must not hold views that [another thread can free](bugs/bug-797-sharing-weights-crashes-an-early-step.md); or a kernel that runs behind the Python |
 | A restart | 10.3 s from the kill to the next batch, on busy cores: the case's own wait 1.1, imports 4.0, the model 0.3, the trial 1.9, the snapshot's save and transfer 1.9, its load 0.6, updates 0.6 | PyTorch is 2.8 s of the imports. The snapshot could travel during the trial. |
 | The first round | Its end takes 0.76 to 1.45 s | It comes once, and is most likely new pages |
-| A checkpoint | One round in 16 s is 60 to 500 ms longer | Not traced further |
+| A checkpoint | One or two rounds in 16 s are about 70 ms longer | Not traced further |
 
 ## The copies of the model
 
@@ -93,5 +99,5 @@ Two runs of `step --only memory_25m` gave `model_copies` 8.7 and 8.9 (target 6),
 ## Wrong guesses
 
 - **That huge pages would speed the step or the check.** They changed neither, as [before](one-pass.md), and making them took 1.7 s.
-- **That slow ends of rounds hid a fault.** Round by round, they are the first rounds, one round for each checkpoint, and about one in twenty that leaves a straggler out.
+- **That checkpoints made most of the slow ends.** Round by round, those are mostly the first rounds, and the one in twenty that awaits a straggler in vain.
 - **That a loaded state had lost its tripwires,** since hashing it through NumPy takes away the sign that it may move. Moments are copied once more as they are loaded, and an update took 46 ms before a load and after it.
