@@ -7,13 +7,16 @@ machine for each address, and as many `training` and `simulation` machines as it
 within a few tens of milliseconds.
 
 Before the run, and before any link is spoilt on purpose, run `links` on each training machine. With its files
-`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py.
+`judge` gives `ideal_share`, and with --small it gives `ratio_to_8`: see yardstick.py. `table` then shows
+where the time went.
 
-With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload with
-one simulation machine, such as machines.toml. `compare` judges a run of each system, and gives their ratio.
+With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload. Each
+simulation machine then feeds only its own *cohort* of trainers: the first feeds the first few, and so on.
+`compare` judges a run of each system, and gives their ratio.
 """
 
 import argparse
+import json
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +24,7 @@ from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.scaling.links import measure_link
-from benchmarks.scaling.machine import ROLES, run_machine
+from benchmarks.scaling.machine import ROLES, address, run_machine
 
 
 def sized(options: argparse.Namespace) -> Workload:
@@ -30,8 +33,10 @@ def sized(options: argparse.Namespace) -> Workload:
     trainer_options = workload.training.trainer_options | parse_options(options.trainer_options)
     if any((fault.action, fault.role) != ("pause", "node") for fault in workload.faults):
         raise SystemExit("Give a workload whose only faults are pauses of nodes.")
-    if options.system == "peer" and not (workload.training.layers and feeders <= options.feeders_a_machine):
-        raise SystemExit("Give the peer a layered workload whose ranks fit one machine.")
+    if options.system == "peer" and not workload.training.layers:
+        raise SystemExit("Give the peer a layered workload.")
+    if options.system == "peer" and options.trainers % -(-feeders // options.feeders_a_machine):
+        raise SystemExit("Give the peer as many trainers for each simulation machine.")
     if options.system == "peer" and options.nodes_a_machine > 1:
         raise SystemExit("Give the peer a machine for each trainer.")
     return replace(
@@ -51,11 +56,6 @@ def sized(options: argparse.Namespace) -> Workload:
     )
 
 
-def address(text: str) -> tuple[str, int]:
-    host, _, port = text.rpartition(":")
-    return host, int(port)
-
-
 def parse(argv: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser("python -m benchmarks scaling", description=__doc__)
     verbs = parser.add_subparsers(dest="verb", required=True)
@@ -63,6 +63,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
     links = verbs.add_parser("links", help="play one machine's part in measuring the links")
     judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
+    table = verbs.add_parser("table", help="show where the time went, with a column for each run")
+    table.add_argument("results", type=Path, nargs="+", help="files with the last line that `judge` printed")
     compare = verbs.add_parser("compare", help="judge a run of Headrace and one of the peer")
     compare.add_argument("ours", type=Path, help="the directory of Headrace's records")
     compare.add_argument("peer", type=Path, help="the directory of the peer's records")
@@ -78,7 +80,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     machine.add_argument("--feeders-a-machine", type=int, default=32, help="each with its rank")
     machine.add_argument("--parameters", type=int, help="another size of model")
     machine.add_argument("--kill-leader-at-s", type=float, help="from the window's opening")
-    machine.add_argument("--trace", action="store_true", help="record every round, which slows them a little")
+    machine.add_argument("--kill-row-at-s", type=float, help="likewise: one row's stagers and trainers")
+    machine.add_argument("--untraced", action="store_true", help="keep no logbooks, and so make no table")
     machine.add_argument(
         "--keepers", type=lambda text: text.split(","), required=True, metavar="HOST:PORT,..."
     )
@@ -95,7 +98,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
         "--relay",
         type=address,
         metavar="HOST:PORT",
-        help="for the peer: a free port on the simulation machine",
+        help="for the peer: a free port on this cohort's simulation machine",
     )
     for flag, meaning in {
         "--trainer-options": "more arguments for a layered workload's Trainer, with values as in TOML",
@@ -117,6 +120,14 @@ def parse(argv: list[str]) -> argparse.Namespace:
         "--small", type=Path, nargs="+", default=[], metavar="DIR", help="records of calm runs of 8 trainers"
     )
     judge.add_argument("--destroyed", type=int, default=0, help="trainer nodes that left no records")
+    judge.add_argument(
+        "--spoilt",
+        type=int,
+        nargs="+",
+        default=[],
+        metavar="INDEX",
+        help="machines given a bad link on purpose",
+    )
     options = parser.parse_args(argv)
     if options.verb == "machine" and options.system == "peer" and not (options.meet and options.relay):
         machine.error("give the peer --meet and --relay")
@@ -137,7 +148,12 @@ def main(argv: list[str]) -> dict[str, Any]:
 
         return all_reduce(load_workload(options.workload).training.parameters, options)
     from benchmarks.scaling.judge import compare, judge
+    from benchmarks.scaling.table import render
 
+    if options.verb == "table":
+        results = {path.stem: json.loads(path.read_text().splitlines()[-1]) for path in options.results}
+        print(*render(results), sep="\n")
+        return {"runs": list(results)}
     if options.verb == "compare":
         return compare(options.ours, options.peer)
-    return judge(options.records, options.destroyed, options.small)
+    return judge(options.records, options.destroyed, options.small, options.spoilt)

@@ -10,8 +10,8 @@ import pytest
 
 import headrace
 from headrace.client.close_detector import last_close
-from headrace.client.exits import EXITS_FILE, JOINED_VARIABLE, Exits, try_to_write
-from headrace.core.settings.run import Run
+from headrace.client.exits import EXITS_FILE, Exits, try_to_write
+from headrace.core.settings.run import JOINED_VARIABLE, Run
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage import snapshot
 from tests.stored.test_runs import unpack
@@ -56,6 +56,13 @@ def test_one_that_fails_never_raises_into_a_simulation_but_a_loop_is_told(unbegu
         assert follower.poll() is None and "Its process has failed" in caplog.text
         with pytest.raises(headrace.HeadraceError, match="Its process has failed"):
             list(follower)
+
+
+def test_one_that_finds_its_run_nowhere_gives_up(tmp_path, address, capfd):
+    create_run(tmp_path, {"run": {"keepers": [address], "give_up_s": 1}})
+    with headrace.follow(tmp_path) as follower, pytest.raises(headrace.HeadraceError, match="has ended"):
+        list(follower)
+    assert "Gave up after 1 s" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("has_weights", [False, True])

@@ -166,6 +166,16 @@ def test_a_box_that_was_not_copied_drops_what_spans_it_at_once_and_nothing_else(
     assert nodes.sentences == []
 
 
+def test_a_box_that_was_not_copied_is_the_reason_though_the_atlas_cannot_say_whom_to_ask():
+    nodes, declared = Nodes(2), tiles((60,), (30,), halo=1, edge="repeat")
+    ranks = [nodes.rank(n, n, ring_bytes=(1 << 20, 1024)[n], **declared) for n in range(2)]
+    for rank in ranks:
+        assert rank.put(0, KIND, {"origin": (30 * rank.rank,), "u": np.zeros((30, 4096))}).kept != rank.rank
+        rank.close("finished")
+    nodes.run(3 * nodes.patience_s)
+    assert nodes.totals() == {"piece_dropped": 1, "ring_full": 1}
+
+
 def test_a_stop_that_reaches_a_lender_first_is_the_reason():
     play = Play(replace(TILES, declared=tiles((32, 32), (8, 8), halo=1, periodic=True)))
     owner = max(range(4), key=lambda n: len(cases.calls(play.case, n, 0, 0)[0].owned))
@@ -292,6 +302,17 @@ def test_an_attached_run_with_a_lower_keep_rate_takes_a_part_of_the_same_samples
     assert abs(attached.totals()["sent"] - offered / 16) < 3 * np.sqrt(offered / 16)
     for put, samples in attached.delivered.items():
         assert samples.items() <= play.nodes.delivered[put].items()
+
+
+def test_a_run_that_is_attached_late_learns_of_the_start_so_that_a_later_one_can_forget_it():
+    play, attached = Play(Case(whole(8), (1,), ranks=1, nodes=1)), Nodes(1)
+    play.steps(range(3))
+    (first,), (other,), (rank,) = play.nodes.feeders, attached.feeders, play.ranks
+    other.attach(first.rings[0], RingClaims(first.sources[0].reader).join(7))
+    play.steps(range(3, 6))
+    other.sources[0].steer(1.0, False)
+    other.sources[0].read()
+    assert other.event_buffer.lives.starts == [(0, rank.incarnation, 1)]
 
 
 def test_a_feeder_that_must_give_up_a_ring_frees_all_of_it_and_its_borrowers_are_told():

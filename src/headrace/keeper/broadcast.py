@@ -172,9 +172,10 @@ class Broadcaster(Receiver):
         assert decision is not None
         self._serial += 1
         self._tracer.recorder.note_assignment(self._serial)
+        era = self._commit_log.log_state.past.eras[-1].number
         for g, last in enumerate(self._last):
             link = self.links.get(last.first_relay)
-            if link and (assignment := told_first(last, self._serial, decision, vote)):
+            if link and (assignment := told_first(last, self._serial, decision, vote, era)):
                 self._told_first[g] = assignment
                 self._send(link, assignment)
 
@@ -208,7 +209,7 @@ class Broadcaster(Receiver):
         donors = Donors(answering, commit_log.pointer, replay)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
-        terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s)
+        terms, pulse_s = rounds.terms, membership.pulse_s(rounds.times.cycle_s, rounds.slow_nodes.queue_s)
         packs_rows = commit_log.log_state.phase is Phase.RUNNING
         has_replica = not rounds.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
