@@ -69,6 +69,11 @@ One replica of 32 M parameters under fused Adam, on four cores of a busy machine
 
 `churning` ran so too, but on a host that was short of cores, where the old code's share drifted from 0.32 to 0.49. In each pair the two restarted trainers were back sooner, by 0.1 to 5.9 s.
 
+With the faster exchange of 8132f900 and these changes, one run of `heavy` for 30 s had a share of 0.582, with 0.26 for the round's end. One of `churning` had 0.635, with 0.16 for the round's end and 0.062 for outages. Neither ran in turn with older code.
+
+`step`, once at a2576980, took these times DDP's: 1.13 at 1 M, 1.04 at 25 M, 1.33 with real products and 1.08 with a gradient at `step`. At 25 M that was 1.13 times a plain loop's.
+With the faster exchange, one run at 1 M gave **1.33**. It was a new machine's first run, and was not repeated.
+
 ## A gradient that is slow throughout: a patch
 
 In every run of `hooked` the same three rounds ended 230 to 470 ms late, and without their slowest gradient. A stager takes a lag to stay as it is, so such a gradient is awaited, and is then left out after all.
