@@ -78,7 +78,7 @@ With the faster exchange, one run at 1 M gave **1.33**. It was a new machine's f
 
 In every run of `hooked` the same three rounds ended 230 to 470 ms late, and without their slowest gradient. A stager takes a lag to stay as it is, so such a gradient is awaited, and is then left out after all.
 [The patch](patches/slow-throughout.patch) expects a lag to go on growing if it has grown in both passes. It gave shares of 0.481, 0.536 and 0.541, and losses of 0.138, 0.103 and 0.095. The first was a new machine's first run of that size, as was the 0.467 above.
-It was not run in turn with the code before it. Three tests failed in the first quarter of `tests/protocol` and `tests/simulator`, and they were neither identified nor tried without it. So it is not in the package, and is the next thing to try.
+It was not run in turn with the code before it. Three tests failed in the first quarter of `tests/protocol` and `tests/simulator`. They were not identified, and the first sixth of `tests/protocol` passes without it. So it is not in the package, and is the next thing to try.
 
 ## What stands in the way
 
