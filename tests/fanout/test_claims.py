@@ -404,3 +404,23 @@ def test_a_run_may_be_behind_by_half_of_the_room_that_the_rank_really_has(room_m
     node.advance(20)  # 60 MB
     assert not any(receipt.dropped for receipt in node.receipts)
     assert [total(fates)["lagged"] > 0 for fates in node.finish()] == [False, lags]
+
+
+def test_an_attempt_that_began_among_the_entries_which_a_run_missed_has_an_open_range_too():
+    node = Node(1)
+    _, laggard = node.attach(), node.attach()
+    node.advance(5)
+    laggard.sends = laggard.files = False
+    for steps in 60, 60, 3:
+        node.advance(steps)
+        node.step = 0
+    node.restart_feeder()
+    laggard.files = True
+    laggard.hear({})
+    node.advance(3)
+    second = node.receipts[2 * 65].incarnation
+    steps = {
+        row.put.step for row in laggard.rows if isinstance(row, Offered) and row.put.incarnation == second
+    }
+    assert steps and 0 not in steps
+    assert Missed(0, second, 0) in laggard.rows

@@ -51,6 +51,7 @@ from headrace.ring.layout import (
     WRITTEN_OFF,
     ChunkEntry,
     Ending,
+    Entry,
     ForgetEntry,
     OpenEntry,
     PutEntry,
@@ -112,8 +113,10 @@ class RingSource:
         self._unfiled_in = 0  # the event batch that makes up for the reader's `unfiled`
         if before := reader.last_step_before:
             event_buffer.write(Tapped(reader.rank, before[0], before[1] + 1))
+        self._gap_began_in = 0  # the incarnation of `unfiled`, until an entry shows in which the gap ends
         if unfiled := reader.unfiled:
             self._miss(*unfiled)
+            self._gap_began_in = unfiled[0]
             if 0 < self._incarnation != unfiled[0]:
                 self._miss(self._incarnation, 0)
 
@@ -335,6 +338,8 @@ class RingSource:
 
     def _take_next(self) -> None:
         place, entry = self.reader.next()
+        if self._gap_began_in and entry:
+            self._end_gap(entry)
         if isinstance(entry, PutEntry):
             self._take_put(place, entry)
         elif isinstance(entry, OpenEntry):
@@ -349,6 +354,14 @@ class RingSource:
             step = None if entry.step == STREAM_ENDED else entry.step
             self._event_buffer.write(Relayed(self.reader.rank, *entry[:3], step))
             self._settle(place)
+
+    def _end_gap(self, entry: Entry) -> None:
+        """The ring marks only where a gap began. The rank may have gone back within it, and again since."""
+        ended_in = entry.previous if isinstance(entry, OpenEntry) else (step_of(entry) or (0, 0))[0]
+        if ended_in not in (0, self._gap_began_in):
+            self._miss(ended_in, 0)
+        if ended_in:
+            self._gap_began_in = 0
 
     def _take_open(self, place: Place, entry: OpenEntry) -> None:
         if entry.previous:
