@@ -40,6 +40,7 @@ REGRESSIONS = {
     900095: "a rank that ended while its last incarnations waited for a slot",
     943364: "a restore that began as a joiner was sent for a snapshot that its stager had kept",
     1250105: "a trainer far behind, whose digest neither its stager nor the leader had seen",
+    1500025: "two layouts of one epoch, as a tick both admitted stagers and expelled others",
     2050021: "a start that came and went before a resumed run's feeder",
     2050264: "a second start before a resumed run's feeder",
     2050429: "a third start before a resumed run's feeder",

@@ -314,7 +314,11 @@ class Membership:
                 self._lately_accused.update(heeded)
                 return [Reported(news)]
             case LeaderTicked():
-                return self._admit(event.needed, now) + self._on_tick(event, now)
+                admitted, beat = self._admit(event.needed, now), self._on_tick(event, now)
+                if any(isinstance(effect, SetLayout) for effect in beat):  # it has the newcomers too
+                    # Two would share an epoch, and the rounds would go on with the dead in the first.
+                    admitted = [each for each in admitted if not isinstance(each, SetLayout | FileSegment)]
+                return admitted + beat
             case JoinAsked(join, needed, relays):
                 return self._on_join(join, needed, now) + self._lend_relays(join.member, relays, now)
             case DonorsNamed(orders):
