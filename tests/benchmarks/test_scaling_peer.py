@@ -1,7 +1,7 @@
 """The relay that stands in for a shared file system when the peer runs on separate machines."""
 
+import multiprocessing
 import socket
-import threading
 import time
 
 from benchmarks.harness.records import Desk
@@ -9,18 +9,17 @@ from benchmarks.harness.workload import WORKLOADS, load_workload
 from benchmarks.scaling import peer
 
 
-def test_a_training_machine_gets_the_contact_files_and_follows_the_counters(tmp_path):
+def test_a_training_machine_gets_the_contact_files_and_follows_the_counters(tmp_path, request):
     workload = load_workload(WORKLOADS / "machines.toml")
     ranks, simulation, training = workload.simulation.ranks, Desk(tmp_path / "a"), Desk(tmp_path / "b")
     for desk in simulation, training:
         desk.set_up(workload)
     listener = socket.create_server(("127.0.0.1", 0))
-    threading.Thread(
-        target=peer.serve_streams, args=(simulation, range(ranks), listener), daemon=True
-    ).start()
-    threading.Thread(
-        target=peer.mirror_streams, args=(training, range(ranks), listener.getsockname()), daemon=True
-    ).start()
+    ends = (peer.serve_streams, simulation, listener), (peer.mirror_streams, training, listener.getsockname())
+    for work, desk, where in ends:  # threads would poll for ever, and later tests' trainers would notice
+        end = multiprocessing.get_context("fork").Process(target=work, args=(desk, range(ranks), where))
+        end.start()
+        request.addfinalizer(end.kill)
     for rank in range(ranks):
         draft = simulation.directory / "draft"
         draft.write_text(f"contact {rank}")
