@@ -2,7 +2,7 @@
 
 ## The outside check
 
-**It has not passed on the present code, and most of the 20 new seeds were not run.** Two seeds ran at a time on four cores, where ranks waited for a core in about nine tenths of their calls' time, and a seed took 4 to 14 minutes.
+**It has not passed on the present code, and only 6 of the 20 new seeds from 93001 were run.** Those passed, and none of them has attached runs or a team. Two seeds ran at a time on four cores, where ranks waited for a core in about nine tenths of their calls' time, and a seed took 3 to 14 minutes.
 Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own journal](outside-checks.md) has earlier seeds.
 
 | Seed | Commit | Result |
@@ -16,6 +16,10 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 37 | 75667583 | I9, D5, D17 and M2: [wrong particles in a run that lagged](#what-a-box-left-in-the-ring) |
 | 13, with 15 s of faults and no resume | 3357b10d | D4 and D5. Feeders were up to 11 s behind, so samples were `lagged` [with no fault](several-runs.md), or met a keep rate from over 10 s after their put. It did not show N203. |
 | 93002 | 3357b10d | Passed |
+| 93003, 10 | 241caf28 | Passed |
+| 37 | 241caf28 | None of its four earlier violations. D2, for 121 samples: [an attempt that began in a gap](#an-attempt-that-began-in-a-gap). That is fixed, and the seed has not run since. |
+| 93004, 93005 | 8dd01982 | Passed |
+| 93008 | c816bb8e | Passed |
 
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 
@@ -25,7 +29,12 @@ Seed 37 was the first run in which attached runs, kinds that span ranks and part
 Particles were still read from the ring, which the rank had written over: trainers got wrong ones, and others were dropped as `corrupt`. The sort's index was written there too. Reading for that kind of fault found the weights, which drew the wrong tiles.
 `tests/puts/test_lagging.py` wipes the ring after each copy, and five of its eight cases failed before the fix.
 
-The same run's `piece_missing` came mostly as two more runs were starting, and fits the slow lender that d131b5eb has since mended. Its `ring_full` began before the fault that M2 blames, and went on after it. Neither was traced further.
+The same run's `piece_missing` came mostly as two more runs were starting, and fits the slow lender that d131b5eb has since mended. Its `ring_full` began before the fault that M2 blames, and went on after it. Neither was traced further, and neither came in the next run.
+
+### An attempt that began in a gap
+
+A run that has signed off beside others passes over the ring's entries, and the ring marks where that gap began. The next feeder gave an open range to that incarnation and to the latest.
+In seed 37 a rank went back inside the gap and again after it, so the attempt in between had its later steps on record, and nothing for its first nine. The first entry after a gap now says in which incarnation that ended.
 
 ### A ring that a member has left
 
@@ -43,7 +52,7 @@ That seed also once broke V11. All stagers died as version 225 was applied, and 
 |---|---|
 | H5 counted a stretch that was mostly trained on towards the held-out share, so its plant was caught only in runs of over 750 steps | Only whole stretches count |
 | `forgotten` was true of any attempt at the named steps | Not of a repeat that the command must spare, nor of an attempt that began later |
-| A weighted tile's own position was taken on trust, and only whole kinds' shares were compared | An index names one tile, and heavy tiles are used twice as often. The second needs seed 10 or 130, which has not run. |
+| A weighted tile's own position was taken on trust, and only whole kinds' shares were compared | An index names one tile, and heavy tiles are used twice as often. Seed 10 used 795 where 794 were due. |
 | Three tests of replays slowed the trainer that had just died. No replay was slow, and no blow fell inside one. | They slow the new one, and assert that it is still behind. That also kills the one survivor of the replay's three mutants. |
 
 Found as strict: V11's exception for weights that overflowed, which C1 now forbids keeping; the mixes that `replayed` leaves out, whose updates do not fit; the stories without replays; the wait for two gradients;
