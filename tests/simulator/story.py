@@ -73,6 +73,7 @@ def simulate(
             result.violations = [(broken.promise, str(broken)) for broken in checks.violations()]
             totals = checks.ledger.totals()
             result.counts.update(totals["dropped"], used=totals["used"], open=totals["open"])
+            result.counts.update(undone=sum(not version.survives for version in checks.ledger.versions()))
             result.counts.update(held_out=totals["held_out"], scores=len(checks.ledger.held_out_losses()))
         except Broken as broken:
             result.violations = [(broken.promise, f"{broken} (at {world.now:.3f} s)")]
