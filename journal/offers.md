@@ -47,6 +47,8 @@ Statuses with news only of sums, and event batches, wait up to a heartbeat for a
 | The busiest thread (0.5) | 0.21 | 0.48 | **0.67** |
 | A takeover, s (1.2; 1.5) | 0.43 | 0.75 | 1.31 |
 
+With that mend it ran once more, on a quiet machine, at 8dd01982. The tails were 13.1, 21.2 and 44.0 ms, so the ratios are 1.62 and **3.35**. The thread was 0.19, 0.39 and **0.51** busy, and takeovers took 0.73 and 1.23 s.
+
 `step` at 1 M ran three times in turn with the code before. Its median version took 76.9, 91.8 and 75.5 ms, against 81.5, 79.7 and 89.6. The slowest of each met the host's load.
 
 ## What stands in the way
