@@ -11,9 +11,10 @@ from tests.system.rig import ENV, until
 
 MIB = 1 << 20
 LOG_MIB = 24
-# At rest a stager holds its log and 4 MiB. This level is fixed, and not 12 MiB over what is read before the
-# pause, since a trainer that fell behind on a busy machine may have raised that for good.
-RISEN = (LOG_MIB + 16) * MIB
+KEPT_MIB = LOG_MIB - 1  # the updates for a replay, which soon fill their room if nothing is committed
+# At rest a stager holds those, its log and 4 MiB. This level is fixed, and not 12 MiB over what is read
+# before the pause, since a trainer that fell behind on a busy machine may have raised that for good.
+RISEN = (KEPT_MIB + LOG_MIB + 16) * MIB
 SIMULATION = """
 import headrace, itertools, numpy, time
 with headrace.Producer() as out:
@@ -70,10 +71,10 @@ def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
         env=ENV,
         settings={
             "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
-            "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": 2},
+            "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": 3600},
         },
     ) as run:
-        see_all_train(run, 50)
+        see_all_train(run, 5 * LOG_MIB)
         level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
         pinned = shared_bytes(run.pid("stager-0"))
         see_all_train(run, 30)
