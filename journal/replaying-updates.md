@@ -66,4 +66,4 @@ The store took them as they came, so later ones filled it and left holes among t
 
 A held-out score was in its stager alone until its event batch was durable. The trainer now keeps its last 256, and gives them to each stager that it attaches to. The stager sends the record's other fields with the samples, so a score survives even if its stager never read it.
 Asking the leader which of the dead stager's batches were durable would have needed it to remember dead writers, and still counted a score twice if the second stager died too. Instead the ledger counts one score for each trainer and version.
-At first the leader's live figures passed over copies, and the curve in `status` then differed from the ledger's. The leader now remembers the last version that each trainer scored, and takes only later copies. A score still dies if its stager and its trainer both do.
+At first the leader's live figures passed over copies, and the curve in `status` then differed from the ledger's. The leader now remembers the last version that each trainer scored, and takes only later copies. A copy that overtook its original would count twice there, though not in the ledger. Those ids add up to 12 bytes a trainer to each segment's swap, in a run that evaluates. A score still dies if its stager and its trainer both do.

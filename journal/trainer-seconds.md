@@ -72,7 +72,7 @@ One replica of 32 M parameters under fused Adam, on four cores of a busy machine
 With the faster exchange of 8132f900 and these changes, one run of `heavy` for 30 s had a share of 0.582, with 0.26 for the round's end. One of `churning` had 0.635, with 0.16 for the round's end and 0.062 for outages. Neither ran in turn with older code.
 
 `step`, once at a2576980, took these times DDP's: 1.13 at 1 M, 1.04 at 25 M, 1.33 with real products and 1.08 with a gradient at `step`. At 25 M that was 1.13 times a plain loop's.
-With the faster exchange, one run at 1 M gave **1.33**. It was a new machine's first run, and was not repeated.
+With the faster exchange, one run at 1 M gave **1.33**. It was a new machine's first run. Three more in turn, whose host withheld cores, gave 1.25, 1.06 and 1.15 at 945c4377, against 1.26, 1.04 and 1.23 at a2576980.
 
 ## A gradient that is slow throughout: a patch
 

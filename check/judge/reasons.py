@@ -182,13 +182,13 @@ class Causes:
         return any(began - AFTERMATH_S < put["t"] < end + AFTERMATH_S for began, end in self._upsets[node])
 
     def _was_shedding(self, put: Event) -> bool:
-        """By a reading near the put; or by either of the two that it lies between, however far apart."""
+        """By a reading near the put; or by either of the two that it lies between, up to twice as far off."""
         readings, t = self.ev.events["status"], put["t"]
         first, before, after, last = (
             bisect(readings, t + by, key=itemgetter("t")) for by in (-AFTERMATH_S, -HEARD_S, 0, AFTERMATH_S)
         )
         near = readings[max(0, min(first, before - 1)) : max(last, after + 1)]
-        return any(e["live"] and e["keep_rate"] < 1 for e in near)
+        return any(e["live"] and e["keep_rate"] < 1 and abs(e["t"] - t) < 2 * AFTERMATH_S for e in near)
 
     def _lacked_a_target(self, put: Event, reason: str) -> bool:
         later, cramped = self.ev.targets_of(put), put["rank"] in self.cramped

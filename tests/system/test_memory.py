@@ -61,8 +61,8 @@ def see_all_train(run, versions):
     until(lambda: (now := run.status()).get("trainers") == 3 and now["version"] > start + versions)
 
 
-def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
-    with headrace.LocalRun(
+def launch(tmp_path, checkpoint_every_s):
+    return headrace.LocalRun(
         tmp_path,
         simulation=[sys.executable, "-c", SIMULATION],
         training=[sys.executable, "-c", TRAINING],
@@ -71,9 +71,23 @@ def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
         env=ENV,
         settings={
             "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
-            "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": 3600},
+            "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": checkpoint_every_s},
         },
-    ) as run:
+    )
+
+
+def test_kept_updates_give_way_to_later_ones_as_commits_come(tmp_path):
+    with launch(tmp_path, 2) as run:
+        see_all_train(run, 5 * LOG_MIB)
+        for _ in range(3):
+            version = run.status()["version"]
+            until(lambda since=version: run.status().get("committed", 0) > since)
+        most = (KEPT_MIB + LOG_MIB + 8) * MIB
+        until(lambda: shared_bytes(run.pid("stager-1")) < most, "for memory to be at rest")
+
+
+def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
+    with launch(tmp_path, 3600) as run:
         see_all_train(run, 5 * LOG_MIB)
         level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
         pinned = shared_bytes(run.pid("stager-0"))
