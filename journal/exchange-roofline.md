@@ -112,4 +112,4 @@ Behind that stands the trainer's one thread, which writes at 8 GB/s. An int8 sum
 ## libfabric
 
 It was not begun, and nothing has run on RDMA. What is above changes its design. It should be a second kind of pump, and not a `Stripe` with Python threads, or the lock would limit it as it did TCP.
-`Loans` already holds a sender's memory until the peer has read it. A receiver's needs the same until its completion, since `fi_cancel` is no fence, and a result's slice could then not be stored over a half-received one.
+`LentFrames` already holds a sender's memory until the peer has read it. A receiver's needs the same until its completion, since `fi_cancel` is no fence, and a result's slice could then not be stored over a half-received one.

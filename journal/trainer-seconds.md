@@ -106,3 +106,13 @@ Two runs of `step --only memory_25m` gave `model_copies` 8.7 and 8.9 (target 6),
 - **That huge pages would speed the step or the check.** They changed neither, as [before](one-pass.md), and making them took 1.7 s.
 - **That checkpoints made most of the slow ends.** Round by round, those are mostly the first rounds, and the one in twenty that awaits a straggler in vain.
 - **That a loaded state had lost its tripwires,** since hashing it through NumPy takes away the sign that it may move. Moments are copied once more as they are loaded, and an update took 46 ms before a load and after it.
+
+## Against the last release
+
+Three runs each, in turn, on 32 cores. The host withheld cores during the release's first run. Without that run, `heavy` gains 1.17.
+
+| | Share at 29413084 | At 945c4377 | Gain of the median (target 1.5) | Held-out loss at 29413084 | At 945c4377 |
+|---|---|---|---|---|---|
+| `heavy` | 0.448, 0.483, 0.507 | 0.573, 0.577, 0.595 | 1.19 | 0.099, 0.095, 0.083 | 0.060, 0.064, 0.059 |
+| `hooked` | 0.432, 0.435, 0.437 | 0.541, 0.532, 0.541 | 1.24 | 0.130, 0.126, 0.126 | 0.073, 0.076, 0.074 |
+| `churning` | 0.567, 0.587, 0.576 | 0.633, 0.633, 0.635 | 1.10 | 0.058, 0.053, 0.055 | 0.043, 0.043, 0.043 |

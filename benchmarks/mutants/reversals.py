@@ -233,7 +233,7 @@ REVERSALS = [
     Reversal(
         "I16",
         "the keepers stay for a lost node that sees none of their directories",
-        fixed=" or bool(self.leader and self.leader.awaited_nodes)",
+        fixed=" or bool(is_awaiting)",
         before="",
     ),
     Reversal(

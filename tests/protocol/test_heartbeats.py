@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.settings.config import Config, RunSettings
 from headrace.core.stored.records import CommitPointer
+from headrace.protocol.log.commit_log_events import SetLayout
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.run.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
 from headrace.protocol.run.vigilance import Vigilance
@@ -48,6 +49,20 @@ def test_stagers_that_have_answered_every_heartbeat_stay_members_when_the_heartb
         leader.heartbeat()
         leader.hears(0.001, *STAGERS)
     assert all(stager in leader.membership.members for stager in STAGERS)
+
+
+def test_a_tick_that_both_admits_and_expels_makes_one_layout():
+    """Seed 1500025 made two with one epoch, and its rounds went on with the dead members of the first."""
+    leader = Leader()
+    membership, newcomer = leader.membership, 10
+    while 3 in membership.members:
+        leader.hears(TICK_S, 1, 2)
+        newcomer += 1
+        membership._newcomers[newcomer] = Member(newcomer, f"node-{newcomer}", "", "")
+        effects = membership.step(LeaderTicked(needed=(), decided_at=0.0, all_take_part=True), leader.now)
+        membership._admit_at = 0.0
+    (layout,) = (each.layout for each in effects if isinstance(each, SetLayout))
+    assert {member.id for member in layout.members()} == {1, 2, *range(11, newcomer + 1)}
 
 
 @pytest.mark.parametrize(("slow", "suspected"), [(20, 0), (4, 4)], ids=["slow links", "one paused machine"])

@@ -58,6 +58,7 @@ class Ends:
 def link_up(host, monkeypatch):
     monkeypatch.setattr(striping, "THREAD_BYTES_S", float("inf"))
     monkeypatch.setattr(striping, "failed_cards", lambda _: set())  # test_failing_cards.py has those
+    monkeypatch.setattr("headrace.transport.detours.Detours._try", lambda *_: [])  # likewise
     monkeypatch.setattr("headrace.transport.cards.NEXT_PATH_S", 60)
     made, threads_before = [], set(threading.enumerate())
 

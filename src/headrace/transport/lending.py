@@ -22,7 +22,7 @@ def is_worth_lending(message: Message, payload: tuple[Any, ...], nbytes: int) ->
     return nbytes >= LEAST_LENT_BYTES and len(payload) == 1 and isinstance(message, Slice)
 
 
-class Loans:
+class LentFrames:
     """One end's account of both directions, by the frames' numbers."""
 
     def __init__(self) -> None:

@@ -22,7 +22,7 @@ from headrace.core.columns import Bytes
 from headrace.core.messages import FrameNumber, FramesRead, Message
 from headrace.core.native import tasks
 from headrace.transport.frames import BadFrame, wire_bytes
-from headrace.transport.lending import TELL_WITHIN_S, Loans, is_worth_lending
+from headrace.transport.lending import TELL_WITHIN_S, LentFrames, is_worth_lending
 from headrace.transport.loop import Action, Loop
 from headrace.transport.pump import Pump
 from headrace.transport.stripe import Frame, Place, Stripe, TcpStripe
@@ -31,7 +31,7 @@ MOST_UNDELIVERED = 64  # frames of one stripe that are read, and wait for the lo
 
 
 @dataclass(slots=True)
-class _Reading:
+class _StripeReading:
     """How far one stripe has been read. Only the loop changes it."""
 
     stripe: Stripe
@@ -64,7 +64,7 @@ class LinkThreads:
         self._last_words: set[Pump] = set()  # those that have been given the link's end
         self._next_to_send, self._next_to_deliver = 0, first_number
         self._early: dict[int, Action] = {}
-        self._loans = Loans()
+        self._loans = LentFrames()
         self.has_queued = False  # a frame has had to wait for a stripe, since the owner last cleared this
         self.news_bytes = 0  # received, of `FramesRead`
 
@@ -77,7 +77,7 @@ class LinkThreads:
         self._is_numbering = True
 
     def add(self, stripe: Stripe) -> None:
-        reading = _Reading(stripe)
+        reading = _StripeReading(stripe)
         if tasks.NATIVE and isinstance(stripe, TcpStripe) and stripe.is_plain:
             calls = partial(self._on_frame, reading), partial(self._on_end, reading)
             reading.pump = pump = Pump(self._loop, stripe, self._place, *calls, lambda: self._on_free(pump))
@@ -132,7 +132,7 @@ class LinkThreads:
 
     # Receiving, on the loop.
 
-    def _on_frame(self, reading: _Reading, message: Message, payload: Bytes) -> None:
+    def _on_frame(self, reading: _StripeReading, message: Message, payload: Bytes) -> None:
         mark = reading.mark
         if isinstance(message, FrameNumber):
             if mark and message.number <= mark.number:
@@ -150,7 +150,7 @@ class LinkThreads:
                 reading.pump.hold(True)
             self._in_turn(mark, partial(self._hand_on, reading, mark, message, payload))
 
-    def _on_end(self, reading: _Reading, failure: Exception | None) -> None:
+    def _on_end(self, reading: _StripeReading, failure: Exception | None) -> None:
         mark, pump = reading.mark, reading.pump
         if isinstance(failure, BadFrame) and mark and mark.is_lent and pump and pump.stripe.was_reset():
             failure = ConnectionResetError("the peer broke off, and took back a payload that it had lent")
@@ -166,7 +166,9 @@ class LinkThreads:
             self._next_to_deliver += 1
             self._early.pop(self._next_to_deliver - 1)()
 
-    def _hand_on(self, reading: _Reading, mark: FrameNumber | None, message: Message, payload: Bytes) -> None:
+    def _hand_on(
+        self, reading: _StripeReading, mark: FrameNumber | None, message: Message, payload: Bytes
+    ) -> None:
         reading.undelivered -= 1
         reading.pump.hold(False) if reading.pump else reading.room.release()
         if self._stopped:
@@ -238,7 +240,7 @@ class LinkThreads:
                 if not self._running[stripe]:
                     stripe.close()
 
-    def _read(self, reading: _Reading) -> None:
+    def _read(self, reading: _StripeReading) -> None:
         failure: Exception | None = None
         try:
             while arrived := reading.stripe.read(self._place):
