@@ -202,11 +202,12 @@ def test_a_child_of_a_fork_is_refused_and_may_open_its_own(world):
 
 
 def test_what_a_full_table_could_only_count_is_in_the_totals_while_the_rank_idles(make_world):
-    world = make_world("[simulation]\nring_mb = 0.001")  # so that few puts have anything to send
+    world = make_world("[simulation]\nring_mb = 0.001")
+    rows = np.ones((10, 4096))  # none fits, since a put that won its draw would begin a second count
     world.feeder()  # which does not run until the test waits
     out, steps = world.producer(), count()
     for _ in range(8000):
-        out.put(next(steps), x=np.ones(10))
+        out.put(next(steps), x=rows)
     world.keeper.confirming = False
 
     def has_all(offered):
@@ -216,10 +217,10 @@ def test_what_a_full_table_could_only_count_is_in_the_totals_while_the_rank_idle
         return Book().write(FEEDER, *rows).read().totals()["offered"] == 10 + offered  # and its own put
 
     world.until(lambda: has_all(80_000))
-    out.put(next(steps), x=np.ones(10))  # there is still no slot
+    out.put(next(steps), x=rows)  # there is still no slot
     world.keeper.confirming = True
     world.until(lambda: has_all(80_010))
-    out.put(next(steps), x=np.ones(10))
+    out.put(next(steps), x=rows)
     out.close()
     world.until(lambda: world.keeper.of(RankClosed))
     assert has_all(80_020)
