@@ -2,7 +2,7 @@
 
 ## The outside check
 
-**It has not passed on the present code, and only 6 of the 20 new seeds from 93001 were run.** Those passed, and none of them has attached runs or a team. Two seeds ran at a time on four cores, where ranks waited for a core in about nine tenths of their calls' time, and a seed took 3 to 14 minutes.
+**At 1121329d, 20 new seeds passed, and so did 37, 27217, 731401, 731403 and 731406. Seed 13 failed G4.** Eleven ran at a time on 32 cores, where ranks waited for a core in a third to nine tenths of their calls' time. The earlier rows ran two at a time on four cores. No seed has run on twelve nodes since rows' offers were first tried.
 Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own journal](outside-checks.md) has earlier seeds.
 
 | Seed | Commit | Result |
@@ -20,6 +20,8 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 37 | 241caf28 | None of its four earlier violations. D2, for 121 samples: [an attempt that began in a gap](#an-attempt-that-began-in-a-gap). That is fixed, and the seed has not run since. |
 | 93004, 93005 | 8dd01982 | Passed |
 | 93008 | c816bb8e | Passed |
+| 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
+| 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like N227, and was not traced. |
 
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 
