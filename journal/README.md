@@ -63,6 +63,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
 Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+`test_stripes.py` runs without detours, which could break its sound links (N245). So nothing now checks that detours leave such a link alone, and N245 has no script.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry
