@@ -170,7 +170,7 @@ So Headrace's 0.71 is 1.2 times the tuned peer's, which also blocked a rank for 
    Sidelining more of them lost, above. Only a sum from which one gradient can be taken without spreading the mean again would change this: see [tagged sums](many-faults.md#tagged-sums).
 2. **The sum's end goes at its slowest owner's pace:** 215 ms from the close, where the links need 25. Every slice passes through one owner in each row.
 3. **Standstills (N58).** In a round that is held up, each judgement sidelines somebody and drops the plan, and the redo makes the next stagers look slow. That came up to six times in a round, mostly in a run's first three.
-   `patches/judge-a-redo-later.patch` gives a plan as long as the round has wasted. It has not been run. A first round can also drop 30 plans, since nothing has been timed yet.
+   `patches/judge-a-redo-later.patch` gives a plan as long as the round has wasted. By itself it gained nothing, and [a wider rule](stolen-time.md#the-race) was built. A first round can also drop 30 plans, since nothing has been timed yet.
 4. **The leader's machine.** Twice the standbys replaced a slow leader before the window, and once within it, which took 3.2 s. Killing it cost 0.5 s more than a usual version at 128, and 1.6 at 448. Killing a row cost 0.3 and 2.9.
 5. **The lossy link (N84)** was found after 2 to 3 s at 1 M on 128 machines, and after 15 s on 448. At 6 M it was found after 38 s once, and twice never. Its transits are 1.5 to 2.5 times the usual, as those of many healthy machines here are.
    Of the 16 nodes that were relieved in the calm run of 128, 15 were among the 30 with most steal.

@@ -63,3 +63,36 @@ def test_a_silence_at_a_rounds_end_is_borne_for_as_long_as_a_redo_takes(lasts_s,
     leader.silent = {1}
     leader.at(0.56)
     assert leader.at(0.56 + lasts_s) == ("SUMMING", [*range(1 + is_given_up, 33)])
+
+
+def sums_with_ever_more_slow_stagers(takes_s, transit_s=0.01, stagers=72):
+    """While a sum is under way, one more stager's slices are ever later. Returns when each sum began."""
+    leader, members = Leader(stagers), range(1, stagers + 1)
+    leader.at(0.0, *map(computing, members))
+    leader.at(0.5, *map(sealed, members))
+    began_at, attempt = [0.5], leader.rounds.plan_for(0).attempt
+    while (now := leader.now + 0.05) < min(began_at[-1] + takes_s, 20):
+        late = [(len(began_at), now)]
+        transits = {me: ((stagers - me % 2, transit_s), *late * (me > stagers - 4)) for me in members}
+        leader.at(now, *(sealed(me, transits=transits[me], pieces=int(100 * now)) for me in members))
+        if attempt != (attempt := leader.rounds.plan_for(0).attempt):
+            began_at.append(now)
+    return began_at
+
+
+def test_those_that_look_slow_behind_a_redo_do_not_each_begin_another():
+    assert len(sums_with_ever_more_slow_stagers(takes_s=1.8)) == 2
+
+
+def test_a_redo_that_a_second_slow_stager_holds_up_is_given_up_once_it_has_doubled_the_waste():
+    first, second, third, *_ = sums_with_ever_more_slow_stagers(takes_s=30)
+    assert second - first <= third - second < 2 * (second - first)
+
+
+@pytest.mark.parametrize(("takes_s", "is_given_up"), [(2.3, False), (3.2, True)])
+def test_a_sum_on_crowded_links_is_given_a_redos_time_before_anybody_is_left_out(takes_s, is_given_up):
+    assert len(sums_with_ever_more_slow_stagers(takes_s, transit_s=0.6)) == 1 + is_given_up
+
+
+def test_a_small_grid_leaves_a_slow_stager_out_without_that_wait():
+    assert len(sums_with_ever_more_slow_stagers(2.3, transit_s=0.6, stagers=32)) > 1

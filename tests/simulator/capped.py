@@ -33,6 +33,7 @@ from tests.simulator import grey, network
 from tests.simulator.grid import grid, rows
 from tests.simulator.shared_links import Links, SharingEnd
 from tests.simulator.site import Site
+from tests.simulator.theft import Theft
 
 TURNS, BATCH = 4, 4
 SLOW, LOSS, PAUSE_S, LEAST_TIMEOUT_S = 0.1, 0.05, 2.0, 0.02
@@ -40,6 +41,7 @@ WEATHERS = {
     "calm": lambda nodes: 0,
     "one": lambda nodes: 1,
     "percent": lambda nodes: max(1, round(nodes / 100)),
+    "stolen": lambda nodes: 0,  # every host takes its machine's cores away: see theft.py
 }
 
 
@@ -108,6 +110,8 @@ def capped(case: Case) -> Iterator[tuple[Site, Links]]:
 def bring_weather(site: Site, links: Links, case: Case) -> None:
     """So many nodes are slow, as many lossy, and as many pause in every `pause_every_s`."""
     random, machines = site.world.random, [machine for row in rows(site) for machine in row]
+    for machine in machines if case.weather == "stolen" else ():
+        Theft(site, links, machine, case.seed)
     random.shuffle(machines)
 
     def pause() -> None:
@@ -161,7 +165,7 @@ def main(argv: list[str] | None = None) -> None:
     parser.add_argument("--case", nargs="+", choices=NAMED, help="these, and no other option but --seed")
     parser.add_argument("--nodes", type=int, nargs="+", default=[8, 64])
     parser.add_argument("--parameters", type=float, nargs="+", default=[1e6, 1e8, 1.3e9])
-    parser.add_argument("--weather", nargs="+", choices=WEATHERS, default=list(WEATHERS))
+    parser.add_argument("--weather", nargs="+", choices=WEATHERS, default=["calm", "one", "percent"])
     parser.add_argument("--compute-s", type=float, nargs="+", default=[Case.compute_s])
     parser.add_argument(
         "--gbit-s", type=float, nargs="+", default=[Case.gbit_s], help="each node's, each way"

@@ -43,7 +43,7 @@ from headrace.protocol.round.round import (
     RoundPhase,
 )
 from headrace.protocol.round.rows import Rows
-from headrace.protocol.round.slow_nodes import SlowNodes
+from headrace.protocol.round.slow_nodes import EVEN_STAKE, SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.times import RoundTimes
@@ -504,10 +504,15 @@ class Coordinator:
         is_stuck = self._waiting.is_stuck(
             planned, statuses, membership.patience_s + membership.heartbeat_s, now
         )
+        assert self.routes is not None
+        judge_at = self._judge_at
+        if len(membership.seen) > EVEN_STAKE:  # among so many, some always look slow
+            left_until = self._waiting.left_alone_until(planned, self.routes, self.slow_nodes.queue_s)
+            judge_at = max(judge_at, left_until + self.round.wasted_s)
         effects: list[CoordinatorEffect] = []
         if is_stuck:
             effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
-        elif now >= self._judge_at and self.slow_nodes.is_due(self.times.round_s(self.statuses()), now):
+        elif now >= judge_at and self.slow_nodes.is_due(self.times.round_s(self.statuses()), now):
             self._judge_at = now + membership.reading_gap_s
             # Slices that trickle in could take many rounds' time.
             effects += self._judge_speeds(now, is_held_up=True)
@@ -516,7 +521,6 @@ class Coordinator:
         if not is_stuck:
             return effects
         # Everybody answers, yet nothing moves: some link is cut.
-        assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
         offering = set(planned.partials.values())
         slow = self.slow_nodes

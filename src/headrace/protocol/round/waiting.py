@@ -7,6 +7,7 @@ The round (round.py) and the coordinator ask, and stay safe whatever the answers
                      for a trainer to begin one         `closes_in_s`   which stagers turn into a StartBy
                      for a stager that is silent        `bears_with`    sum_times.py
     once it closes   for slices that do not arrive      `is_stuck`      stalls.py
+                     for slices that are slow           `left_alone_until`
 """
 
 import math
@@ -20,6 +21,7 @@ from headrace.protocol.round.stalls import Stalls
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
 MANY_PARTIALS = 24  # one that returns in mid-round begins late, and so many would lose more than it brings
+REDO_QUEUES = 2  # times what a healthy link may hold one slice up: the least that a redo's hops take
 
 
 class Waiting:
@@ -108,6 +110,14 @@ class Waiting:
         if cost_s <= self._least_grace_s:
             return set(), 0.0
         return {stager for stager in silent if now < since[stager] + cost_s}, cost_s
+
+    def left_alone_until(self, planned: Planned, routes: Routes, queue_s: float) -> float:
+        """Until when a large grid's sum is not searched for slow stagers.
+
+        To leave one out costs a redo, which fills the links and makes the next ones look slow. So the sum is
+        first given that long, which at worst doubles the cost. See journal/stolen-time.md.
+        """
+        return max(planned.at, self._closed_at) + max(self._history.redo_s(routes), REDO_QUEUES * queue_s)
 
     def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the plan waits for nothing but the network."""
