@@ -37,6 +37,7 @@ nav:
       - Examples with real physics: guides/examples.md
   - Concepts:
       - How it works: concepts.md
+      - What else it does: features.md
       - Guarantees: guarantees.md
       - Performance: performance.md
       - Alternatives: comparison.md
@@ -49,6 +50,7 @@ nav:
       - Status, for programs: reference/status.md
       - The ledger: ledger.md
       - The guarantees in full: reference/guarantees.md
+      - Limits: reference/limits.md
       - Known issues: known-issues.md
       - Changelog: CHANGELOG.md
   - Internals:
