@@ -56,7 +56,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 20 new seeds pass, but seed 13 fails G4 (N227), and once showed N203, which is not traced. Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
+| The outside check | 20 new seeds pass, but seed 13 once showed N203, which is not traced. Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
 | Size | `src/` has 103,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.

@@ -63,6 +63,7 @@ class Trainer:
         self.state, self.now, self._batches, self._copy = STATE, 0.0, 0, 0
         self.machine = ReplicaMachine(1, "trainer", self.state)
         self.sent: list[Message] = []
+        self.is_finite = True  # a gradient that is given up
         self.step(Load(version, STATE, 0, 0))
         self.step(ev.BatchesWanted(8, 0))
 
@@ -77,6 +78,8 @@ class Trainer:
                 effects += self.step(ev.ReplicaChecked(checked, self.state))
             case ev.WriteGradient():
                 effects += self.step(ev.GradientWritten(finite=True, stands=True))
+            case ev.CheckGradient(postponed):
+                effects += self.step(ev.GradientChecked(postponed, self.is_finite))
             case ev.ApplyUpdate(update):
                 if ev.KeepCopy() in effects:
                     self._copy = self.state

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Dismiss, Gradient, Reached, Save, Saved, Update, Withdrawn
+from headrace.core.messages import Abandon, Dismiss, Gradient, Reached, Save, Saved, Update, Withdrawn
 from headrace.core.stored.records import Decision
 from headrace.core.transfer.chunks import WHOLE
 from headrace.protocol.effects import Stream
@@ -66,11 +66,37 @@ def test_the_check_of_a_gradient_does_not_do_for_a_save():
     assert effects[0] == ev.CheckReplica(save) and effects[-1] == ev.RaiseError("changed")
 
 
-def test_a_gradient_that_is_dismissed_before_its_slot_comes_is_missed_unread():
+STEPPED = ev.Stepped(1, loss=1.0)
+UPDATE = Update(Decision(2, STATE), 0, newest=2)
+
+
+@pytest.mark.parametrize(("is_finite", "status"), [(True, "missed"), (False, "refused")])
+@pytest.mark.parametrize(
+    "events",
+    [
+        [STEPPED, Dismiss()],
+        [STEPPED, UPDATE],
+        [STEPPED, ev.Leaving()],
+        [STEPPED, ev.LinkBroke(), ev.Detached()],
+        [ev.LinkBroke(), ev.Detached(), STEPPED],
+        [ev.LoopSuspended(mid_gradient=True), UPDATE, STEPPED],
+    ],
+)
+def test_a_gradient_that_is_given_up_unwritten_is_missed_only_if_it_is_finite(events, is_finite, status):
     trainer = Trainer()
+    trainer.is_finite = is_finite
     assert trainer.begins()
-    effects = trainer.step(ev.Stepped(1, loss=float("nan"))) + trainer.step(Dismiss())
-    assert ev.WriteGradient() not in effects and trainer.machine.outcome.status == "missed"
+    effects = [effect for event in events for effect in trainer.step(event)]
+    assert ev.WriteGradient() not in effects and trainer.machine.outcome == Outcome(status, 1)
+    assert {message.why for message in trainer.sent if isinstance(message, Abandon)} <= {"unused"}
+    assert trainer.machine.version == 1 + (UPDATE in events)
+
+
+def test_a_scaled_gradient_that_cannot_count_is_missed_even_if_it_has_overflowed():
+    trainer = Trainer()
+    trainer.is_finite = False
+    trainer.step(ev.Stepped(None, loss=1.0, is_scaled=True))
+    assert trainer.machine.outcome == Outcome("missed", 1)
 
 
 @pytest.mark.parametrize(("version", "has_copy"), [(5, False), (5, True), (64, False)])

@@ -160,6 +160,9 @@ class Replica:
     def gradient_stands(self) -> bool:
         return not (self._changed or self._discarded)
 
+    def is_gradient_finite(self) -> bool:
+        return True  # `non_finite` spoils the next one that is written
+
     def mean_ready(self, token: int, vector: Vector, ranges: list[tuple[int, int]]) -> None:
         if token != self._early_mean[0]:
             self._early_mean = token, np.zeros_like(vector), []

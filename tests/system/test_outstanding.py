@@ -99,6 +99,15 @@ def test_a_loop_that_fetches_ahead_retries_its_last_samples_if_their_gradient_mi
     assert site.ledger().totals()["used"] == 16
 
 
+def test_a_gradient_that_is_not_finite_is_refused_even_if_it_could_not_have_counted(site):
+    site.put(4)
+    model, trainer = site.trainer()
+    loss = backward(model, next(trainer.batches(4)))
+    model.bias.grad[0] = np.nan
+    trainer._link.disconnect()
+    assert trainer.step(loss).status == "refused"
+
+
 def test_a_loop_that_keeps_a_batch_for_ever_still_ends(site):
     site.put(12)
     site.producer.close()

@@ -99,6 +99,9 @@ class Replica(Protocol):
         If not, the vector is wrong. Call `begin_gradient` again, and `write_gradient` with a fresh slot.
         """
 
+    def is_gradient_finite(self) -> bool:
+        """For one that will not be written."""
+
     def discard(self) -> None:
         """Clear the gradients, and undo what forward passes have done to the buffers."""
 

@@ -48,6 +48,7 @@ class AwaitingVerdict:
 @dataclass(slots=True)
 class Settled:
     outcome: Outcome | None  # None before the first gradient
+    is_withdrawn: bool = False  # because the replica had gone wrong
 
 
 class Suspension(Enum):
@@ -85,6 +86,10 @@ class OwnGradients:
     def outcome(self) -> Outcome | None:
         """The last one's fate, once it is known."""
         return self.phase.outcome if isinstance(self.phase, Settled) else None
+
+    @property
+    def was_withdrawn(self) -> bool:
+        return isinstance(self.phase, Settled) and self.phase.is_withdrawn
 
     @property
     def compute_s(self) -> float:
@@ -244,16 +249,25 @@ class OwnGradients:
 
     # Submitting it.
 
-    def on_stepped(self, stepped: ev.Stepped, now: float) -> Effects:
+    def can_submit(self, batch: int | None) -> bool:
+        return self.could_count(batch) and self._held.has_version
+
+    def _count(self, stepped: ev.Stepped, now: float) -> BatchRef | None:
         self.number += 1
         self._compute_s = now - self._began_at
         self._held.distrust()
-        could_count, ref = self.could_count(stepped.batch), self._release(stepped.batch)
-        if ref is None:
-            self.settle("missed")
-            return [ev.DiscardGradient()]
-        if not could_count or not self._held.has_version:
-            return self._forfeit(ref, "missed", "unused")
+        return self._release(stepped.batch)
+
+    def pass_over(self, stepped: ev.Stepped, finite: bool, now: float) -> Effects:
+        """In place of `on_stepped`, if it cannot be submitted."""
+        if ref := self._count(stepped, now):
+            return self._forfeit(ref, _fate_unwritten(finite), "unused")
+        self.settle(_fate_unwritten(finite))
+        return [ev.DiscardGradient()]
+
+    def on_stepped(self, stepped: ev.Stepped, now: float) -> Effects:
+        ref = self._count(stepped, now)
+        assert ref is not None
         samples = stepped.samples or samples_in(ref)
         self.phase = Submitting(ref, samples, stepped.loss, stepped.measures)
         if self._draft is None or self._draft.samples != samples:
@@ -304,9 +318,21 @@ class OwnGradients:
         )
         return [*self._close_draft(), gradient, ev.FreeBatch(ref.batch), ev.DiscardGradient()]
 
-    def withdraw(self, status: Literal["missed", "refused"]) -> Effects:
-        """Gives up the gradient that is being submitted, if there is one."""
-        return self._forfeit(self.phase.ref, status, "unused") if isinstance(self.phase, Submitting) else []
+    def give_up(self, finite: bool) -> Effects:
+        """It is too late for the gradient that is being submitted.
+
+        The replica has not been checked, so the samples are not blamed for one that is not finite.
+        """
+        assert isinstance(self.phase, Submitting)
+        return self._forfeit(self.phase.ref, _fate_unwritten(finite), "unused")
+
+    def withdraw(self) -> Effects:
+        """The replica has gone wrong, so any gradient that is being submitted is refused."""
+        if not isinstance(self.phase, Submitting):
+            return []
+        effects = self._forfeit(self.phase.ref, "refused", "unused")
+        self.phase = Settled(self.outcome, is_withdrawn=True)
+        return effects
 
     def _forfeit(
         self, ref: BatchRef, status: Literal["missed", "refused"], why: Literal["non_finite", "unused"]
@@ -325,3 +351,7 @@ class OwnGradients:
 
     def settle(self, status: Literal["applied", "missed", "refused"], version: int | None = None) -> None:
         self.phase = Settled(Outcome(status, self.number, version))
+
+
+def _fate_unwritten(finite: bool) -> Literal["missed", "refused"]:
+    return "missed" if finite else "refused"

@@ -147,7 +147,7 @@ class Moves:
     def put_back(self, why: ev.WhyPutBack, postponed: ev.NeedsCheck | None = None) -> Effects:
         effects: Effects = []
         if self._gradients.is_submitting:  # I3: a gradient from changed weights is never submitted
-            effects = self._gradients.withdraw("refused")
+            effects = self._gradients.withdraw()
         self._held.integrity = Integrity.CHANGING
         has_copy = self.repeats.copy_for(self._held.version) is not None
         return [*effects, *self._gradients.spoil(), ev.PutCopyBack(why, has_copy, postponed)]
@@ -174,7 +174,7 @@ class Moves:
 
     def give_up_version(self) -> Effects:
         """Its weights have overflowed. So have all replicas', and once none is left, the run is restored."""
-        effects = [*self._gradients.withdraw("refused"), *self._gradients.spoil(), *self.repeats.drop()]
+        effects = [*self._gradients.withdraw(), *self._gradients.spoil(), *self.repeats.drop()]
         text = NOT_FINITE.format(self._held.version)
         # No digest is 0, so its stager cannot tell it to keep what it has.
         self._held.state, self._held.integrity = 0, Integrity.BLANK

@@ -143,7 +143,7 @@ class ReplicaMachine:
         if known is None or self.dismissed:
             return known
         # One that has gone back to its copy waits for the restore, so that its loop sees no number twice.
-        least = -1 if self.departure.is_under_way or known.status == "refused" else self._held.furthest
+        least = -1 if self.departure.is_under_way or self._gradients.was_withdrawn else self._held.furthest
         return known if self.version >= max(known.version or -1, least) else None
 
     @property
@@ -196,8 +196,18 @@ class ReplicaMachine:
                 return self._gradients.want(WantBatch(size, max_bytes, exact, shares))
             case ev.Reweighted(samples):
                 self._gradients.reweight(samples)
-            case ev.Stepped():
+            case ev.Stepped() if self._gradients.can_submit(event.batch):
                 return self._gradients.on_stepped(event, now)
+            case ev.Stepped(is_scaled=True):
+                return self._gradients.pass_over(event, True, now)
+            case ev.Stepped():
+                return [ev.CheckGradient(event)]
+            case ev.LinkBroke() if self._gradients.is_submitting:
+                return [ev.CheckGradient(event)]
+            case ev.GradientChecked(ev.Stepped() as stepped, finite):
+                return self._gradients.pass_over(stepped, finite, now)
+            case ev.GradientChecked(postponed, finite):
+                return [*self._gradients.give_up(finite), *self.step(postponed, now)]
             case ev.GradientWritten() if self._gradients.is_submitting:
                 if not event.stands:  # I7: what is summed is `.grad` as it is now
                     return self._gradients.write_again()
@@ -240,7 +250,9 @@ class ReplicaMachine:
                 return [*self._answer_save(event), *(self.step(postponed, now) if postponed else ())]
             case ev.Leaving():
                 self._saves_at_once = True
-                return [ev.AwaitSave(event)] if self._save else self._leave()
+                if self._save:
+                    return [ev.AwaitSave(event)]
+                return [ev.CheckGradient(event)] if self._gradients.is_submitting else self._leave()
             case ev.Attached():
                 return self._attach(event)
             case ev.Detached():
@@ -256,7 +268,7 @@ class ReplicaMachine:
             if self._save:  # the state must not move on under a save (C1)
                 return [ev.AwaitSave(message)]
             if self._gradients.is_submitting:  # the round has ended before its slot came
-                return [*self._gradients.withdraw("missed"), *self._on_message(message, now)]
+                return [ev.CheckGradient(message)]
         match message:
             case Slot():
                 return self._gradients.on_slot(message)
@@ -344,11 +356,7 @@ class ReplicaMachine:
         ]
 
     def _leave(self) -> Effects:
-        return [
-            *self._gradients.withdraw("missed"),
-            *self._gradients.want(WantBatch(0)),
-            *self.departure.begin(),
-        ]
+        return [*self._gradients.want(WantBatch(0)), *self.departure.begin()]
 
     def _detach(self) -> Effects:
         """What the stager lent is forgotten. Any job may have been cut short, so the replica is suspect."""

@@ -42,6 +42,11 @@ class Attached:
 
 
 @dataclass(slots=True)
+class LinkBroke:
+    """Comes before `Detached` if the stager has gone, and no job was cut short."""
+
+
+@dataclass(slots=True)
 class Detached:
     """The link is about to be dropped. This may come in the middle of any job, which is then not answered."""
 
@@ -83,6 +88,7 @@ class Stepped:
     loss: float
     measures: Measures | None = None
     samples: int = 0  # see Gradient
+    is_scaled: bool = False  # still, as it cannot count, so a value that is not finite may be a mere overflow
 
 
 @dataclass(slots=True)
@@ -128,6 +134,19 @@ class WriteGradient:
 class GradientWritten:
     finite: bool
     stands: bool  # all that the hooks wrote is still what `.grad` holds
+
+
+@dataclass(slots=True)
+class CheckGradient:
+    """This event has the gradient given up unwritten. Find out first whether it is finite."""
+
+    event: Stepped | Message | Leaving | LinkBroke
+
+
+@dataclass(slots=True)
+class GradientChecked:
+    event: Stepped | Message | Leaving | LinkBroke
+    finite: bool
 
 
 @dataclass(slots=True)
@@ -365,13 +384,14 @@ ReplicaEvent = (
     )
     | (UserCodeRan | Leaving | GradientWritten | EvaluationRan | ReplicaChecked | DigestRead | UpdateApplied)
     | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack | WeightsChecked)
+    | (LinkBroke | GradientChecked)
 )
 ReplicaEffect = (
     Message
     | (WriteGradient | RunEvaluation | CheckReplica | ReadDigest | ApplyUpdate | StartSave | AwaitSave)
     | (CallOnVersion | CopyBatch | FreeBatch | Proceed | OpenSink | UseSlot | CloseSink | DiscardGradient)
     | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
-    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack | CheckWeights)
+    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack | CheckWeights | CheckGradient)
 )
 
 Effects = list[ReplicaEffect]

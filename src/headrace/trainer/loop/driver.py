@@ -187,6 +187,9 @@ class ReplicaDriver(Generic[BatchT]):
         )
         self.means.hand_over(send)
 
+    def link_broke(self) -> None:
+        self._step(ev.LinkBroke())
+
     def disconnected(self) -> None:
         """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
 
@@ -253,8 +256,15 @@ class ReplicaDriver(Generic[BatchT]):
             draft.samples = samples
             self._replica.begin_gradient(draft)
 
-    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None, samples: int = 0) -> None:
-        self._step(ev.Stepped(self.number_of(batch), loss, measures, samples))
+    def submit(
+        self,
+        batch: BatchT,
+        loss: float,
+        measures: Measures | None = None,
+        samples: int = 0,
+        is_scaled: bool = False,
+    ) -> None:
+        self._step(ev.Stepped(self.number_of(batch), loss, measures, samples, is_scaled))
 
     def forgo(self, batch: BatchT) -> None:
         self._step(ev.Overflowed(self.number_of(batch)))
@@ -316,6 +326,8 @@ class ReplicaDriver(Generic[BatchT]):
                 self._close_sink()
             case ev.WriteGradient():
                 return self._write_gradient()
+            case ev.CheckGradient(postponed):
+                return ev.GradientChecked(postponed, replica.is_gradient_finite())
             case ev.DiscardGradient() if not self.hands_off:
                 replica.discard()
             case ev.CheckReplica(ev.GradientWritten() | Update() as event):

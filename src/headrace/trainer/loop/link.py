@@ -233,6 +233,7 @@ class StagerLink:
             return connection.receive(timeout_s)
         except OSError:
             log.warning("Lost the stager on %s; waiting for it to come back", self._parts.node)
+            self._driver.link_broke()
             self.disconnect()
             return None
 

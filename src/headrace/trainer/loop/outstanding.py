@@ -78,7 +78,7 @@ class Outstanding:
         if scaling and could_count and not scaling.unscale(loss, driver.number_of(batch)):
             driver.forgo(batch)
         else:
-            driver.submit(batch, loss, measures, batch._shortened_to)
+            driver.submit(batch, loss, measures, batch._shortened_to, bool(scaling) and not could_count)
         self._prepare_scale()
 
     def put_down(self, batch: Batch, why: Literal["skipped", "unused"]) -> None:

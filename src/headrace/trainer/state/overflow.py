@@ -34,10 +34,20 @@ class OverflowCheck:
     @torch.no_grad()
     def _count(self, weight: Tensor) -> tuple[int, int]:
         """Its NaNs and its infinities."""
-        values = local(weight).detach()
-        if values.layout is not torch.strided:
-            values = values.to_sparse(layout=torch.sparse_coo).coalesce().values()
+        values = _values_of(weight)
         if values.sum().isfinite():  # which takes one pass, and no memory
             return 0, 0
         infinite = values.isinf() if values.is_complex() or not self._may_prune else values.isposinf()
         return int(values.isnan().sum()), int(infinite.sum())
+
+
+def all_finite(tensor: Tensor) -> bool:
+    values = _values_of(tensor)
+    return bool(values.sum().isfinite() or values.isfinite().all())
+
+
+def _values_of(tensor: Tensor) -> Tensor:
+    values = local(tensor).detach()
+    if values.layout is torch.strided:
+        return values
+    return values.to_sparse(layout=torch.sparse_coo).coalesce().values()

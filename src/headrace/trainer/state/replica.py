@@ -50,7 +50,7 @@ from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
-from headrace.trainer.state.overflow import OverflowCheck
+from headrace.trainer.state.overflow import OverflowCheck, all_finite
 from headrace.trainer.state.repeating_step import RepeatingStep, Spared, to_spare
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
@@ -247,6 +247,10 @@ class TorchReplica:
     @uncollected()
     def gradient_stands(self) -> bool:
         return self._stream.stands()
+
+    def is_gradient_finite(self) -> bool:
+        grads = (parameter.grad for parameter in self._gradients.parameters)
+        return all(all_finite(grad) for grad in grads if grad is not None)
 
     def close(self) -> None:
         self._stream.close()

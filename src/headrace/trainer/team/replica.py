@@ -126,6 +126,9 @@ class TeamReplica(TorchReplica):
     def gradient_stands(self) -> bool:
         return all(self._lockstep.exchange("a gradient's check", super().gradient_stands()))
 
+    def is_gradient_finite(self) -> bool:
+        return all(self._lockstep.exchange("a late gradient", super().is_gradient_finite()))
+
     def save(self) -> Bytes:
         """Of this trainer's boxes alone, which is all that the trial needs."""
         return file_of(self._saved_tree())
