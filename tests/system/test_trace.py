@@ -7,6 +7,8 @@ from collections import defaultdict
 
 from tests.system.rig import HEADRACE, Rig
 
+CHAIN = ["step", "Gradient", "partial sum sealed", "DECIDING", "swapped", "update delivered", "optimizer"]
+
 
 def test_a_trace_of_a_live_run_has_every_process_in_causal_order(tmp_path):
     rig, elsewhere = Rig(tmp_path), tmp_path / "elsewhere"
@@ -23,14 +25,24 @@ def test_a_trace_of_a_live_run_has_every_process_in_causal_order(tmp_path):
     assert "no timeline" not in summary
 
     events = json.loads((elsewhere / "trace.json").read_text())["traceEvents"]
-    roles = [event["args"]["name"].split()[0] for event in events if event["name"] == "process_name"]
-    assert roles == ["leader", "trainer", "trainer", "stager", "stager"]
-    rounds = defaultdict(dict)
+    titles = {event["pid"]: event["args"]["name"] for event in events if event["name"] == "process_name"}
+    assert [title.split()[0] for title in titles.values()] == ["leader", *["trainer"] * 2, *["stager"] * 2]
+    chains = [each for node in (0, 1) for each in chains_on(node, titles, events)]
+    assert len({number for number, _ in chains}) >= 4
+    assert [(number, times) for number, times in chains if times != sorted(times)] == []
+
+
+def chains_on(node, titles, events):
+    """For each round with a gradient from that node, if it was recorded from that gradient's beginning.
+
+    Each process starts to record at another moment, so one node's events tell nothing of another's.
+    """
+    own, rounds = ("leader", f"trainer trainer-{node}", f"stager stager-{node}"), defaultdict(dict)
     for event in sorted((event for event in events if event["ph"] != "M"), key=lambda event: event["ts"]):
-        rounds[event["args"]["round"]].setdefault(event["name"], event["ts"])
-    chain = ["step", "Gradient", "partial sum sealed", "DECIDING", "swapped", "update delivered", "optimizer"]
-    whole = [
-        [times[name] for name in chain] for times in rounds.values() if times.keys() >= {*chain, "Begin"}
-    ]
-    assert len(whole) >= 4
-    assert all(times == sorted(times) for times in whole)
+        times = rounds[event["args"]["round"]]
+        if titles[event["pid"]] in own and (times or event["name"] == "Begin"):
+            times.setdefault(event["name"], event["ts"])
+    whole = {
+        number: times for number, times in rounds.items() if times.keys() >= {*CHAIN, "verdict: applied"}
+    }
+    return [(number, [times[name] for name in CHAIN]) for number, times in whole.items()]
