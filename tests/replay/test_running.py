@@ -207,9 +207,10 @@ class Terminal:
 
     def see(self, words):
         def has_shown():
+            is_running = self.process.poll() is None  # first, or its last words might come after the reading
             while select.select([self._keys], [], [], 0)[0]:
                 self.shown += os.read(self._keys, 65536).decode(errors="replace")
-            assert words in self.shown or self.process.poll() is None, self.shown
+            assert words in self.shown or is_running, self.shown
             return words in self.shown
 
         until(has_shown, f"for {words!r}")

@@ -6,6 +6,7 @@ import signal
 import torch
 
 import headrace
+from headrace.core.drafts import replacing
 from tests.team.mixes import Mix
 from tests.team.rig import Rig
 
@@ -24,8 +25,10 @@ def train_until_it_gives_up(script):
 def test_a_sharded_team_saves_its_version_whole(tmp_path):
     rig = Rig(tmp_path, Mix(), checkpoint_every_s=1e6, leave_timeout_s=0.1)
     with rig.running() as run:
-        settings = rig.directory / "run.toml"
-        settings.write_text(settings.read_text().replace("[run]", "[run]\ngive_up_s = 2"))
+        rig.until(lambda: run.status().get("groups"))  # or the team might give up before its stager is there
+        text = (rig.directory / "run.toml").read_text()
+        with replacing(rig.directory / "run.toml") as file:  # others may be reading it
+            file.write(text.replace("[run]", "[run]\ngive_up_s = 2").encode())
         (team := rig.start("fsdp2", train_until_it_gives_up)).trains(3)
         run.hold("stager-0")
         os.kill(run.pid("stager-0"), signal.SIGKILL)
