@@ -6,6 +6,7 @@ norm is summed in another order: tests/trainer/test_differential.py has that.
 
 import random
 import sys
+import threading
 from itertools import combinations, product
 
 import pytest
@@ -134,6 +135,13 @@ class Script:
             self.scaler.update()
             if self.scheduler:
                 self.scheduler.step(*[total / SIZE] * (self.row["scheduler"] == "plateau"))
+
+
+@pytest.fixture(autouse=True)
+def alone(monkeypatch):
+    """A thread that an earlier test has left is not the script's, and may run during an evaluation."""
+    left, every = set(threading.enumerate()) - {threading.current_thread()}, threading.enumerate
+    monkeypatch.setattr(threading, "enumerate", lambda: [each for each in every() if each not in left])
 
 
 @pytest.mark.parametrize(
