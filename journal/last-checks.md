@@ -21,7 +21,7 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 93004, 93005 | 8dd01982 | Passed |
 | 93008 | c816bb8e | Passed |
 | 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
-| 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like N227, and was not traced. |
+| 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like [a gradient that was given up unread](steady-runs.md#a-gradient-that-was-given-up-unread), and was not traced. |
 
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 
