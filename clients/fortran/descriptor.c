@@ -14,6 +14,14 @@
 
 /* As in fields.f90. */
 enum { EMPTY_OR_UNBOUNDED = -1, NONE, NO_ARRAY, BAD_TYPE, BAD_COMPONENTS, NO_LAST_BOUND, UNSURE_ADDRESS };
+enum { BAD_SELECTION = 10, OTHER_RECORDS };
+
+/* Where a component lies in each record of an array. It holds no address of the program's, so it cannot outlive one. */
+typedef struct {
+    const char *dtype;
+    int64_t mistake, record_bytes, offset;
+    int64_t ndim, shape[HEADRACE_MAX_AXES], strides[HEADRACE_MAX_AXES]; /* its own axes, in C's order */
+} Selection;
 
 static const char *dtype_of(const CFI_cdesc_t *array) {
     if (array->type == CFI_type_float) return HEADRACE_FLOAT32;
@@ -23,8 +31,12 @@ static const char *dtype_of(const CFI_cdesc_t *array) {
     if (array->type == CFI_type_int64_t) return HEADRACE_INT64;
     if (array->type == CFI_type_int32_t) return HEADRACE_INT32;
     if (array->type == CFI_type_int16_t) return HEADRACE_INT16;
-    /* gfortran describes a text in quotes as a single byte. */
-    return array->type == CFI_type_int8_t && array->rank ? HEADRACE_INT8 : NULL;
+    return array->type == CFI_type_int8_t ? HEADRACE_INT8 : NULL;
+}
+
+static bool has_parts(const CFI_cdesc_t *array) {
+    return array->type == CFI_type_struct || array->type == CFI_type_float_Complex ||
+           array->type == CFI_type_double_Complex;
 }
 
 static bool is_logical(const CFI_cdesc_t *array) {
@@ -73,8 +85,43 @@ static bool may_be_a_transposed_part(const CFI_cdesc_t *array) {
 }
 #endif
 
-/* Sets all of `field` but its name and offsets. `strides` has room for HEADRACE_MAX_AXES. Returns the mistake. */
-int headrace_describe(const CFI_cdesc_t *array, int components, headrace_field *field, int64_t *strides) {
+/* A copy that the compiler made, or what a pointer or an allocatable holds, lies outside the record, and is refused. */
+void headrace_select(const CFI_cdesc_t *record, const CFI_cdesc_t *component, Selection *selection) {
+    *selection = (Selection){.dtype = dtype_of(component), .mistake = BAD_SELECTION};
+    if (record->rank || !has_parts(record) || !selection->dtype || component->rank > HEADRACE_MAX_AXES) return;
+    int64_t first = (int64_t)((uintptr_t)component->base_addr - (uintptr_t)record->base_addr), last = first;
+    selection->offset = first;
+    selection->record_bytes = (int64_t)record->elem_len;
+    selection->ndim = component->rank;
+    for (int axis = 0; axis < component->rank; axis++) {
+        const CFI_dim_t *own = &component->dim[component->rank - 1 - axis];
+        if (own->extent < 1) return;
+        selection->shape[axis] = own->extent;
+        selection->strides[axis] = own->sm;
+        *(own->sm < 0 ? &first : &last) += (own->extent - 1) * own->sm;
+    }
+    bool is_inside = first >= 0 && last <= selection->record_bytes - (int64_t)component->elem_len;
+    if (is_inside && component->elem_len < record->elem_len) selection->mistake = NONE;
+}
+
+/* Narrows a field of records to one of their components, whose axes come last. */
+static int narrow(const CFI_cdesc_t *array, const Selection *selection, headrace_field *field, int64_t *strides) {
+    if (selection->mistake) return (int)selection->mistake;
+    if (!has_parts(array) || (int64_t)array->elem_len != selection->record_bytes) return OTHER_RECORDS;
+    field->dtype = selection->dtype;
+    field->data = (const char *)field->data + selection->offset;
+    for (int axis = 0; axis < selection->ndim; axis++, field->ndim++) {
+        if (field->ndim >= HEADRACE_MAX_AXES) continue; /* the library refuses it */
+        field->shape[field->ndim] = selection->shape[axis];
+        strides[field->ndim] = selection->strides[axis];
+    }
+    return NONE;
+}
+
+/* Sets all of `field` but its name and offsets. `strides` has room for HEADRACE_MAX_AXES. `selection` may be NULL.
+ * Returns the mistake. */
+int headrace_describe(const CFI_cdesc_t *array, const Selection *selection, int components, headrace_field *field,
+                      int64_t *strides) {
     static const bool truths[] = {false, true};
     int axes = array->rank;
     *field = (headrace_field){.dtype = dtype_of(array), .data = array->base_addr, .ndim = axes, .strides = strides};
@@ -86,7 +133,10 @@ int headrace_describe(const CFI_cdesc_t *array, int components, headrace_field *
         field->dtype = HEADRACE_BOOL;
         field->data = &truths[*(const char *)array->base_addr != 0];
     }
-    if (!field->dtype) return BAD_TYPE;
+    int mistake = selection ? narrow(array, selection, field, strides) : NONE;
+    if (mistake) return mistake;
+    /* gfortran describes a text in quotes as a single byte. */
+    if (!field->dtype || (!axes && array->type == CFI_type_int8_t)) return BAD_TYPE;
     if (components < 0 || (components && components >= axes)) return BAD_COMPONENTS;
     for (int axis = 0; axis < axes && axis < HEADRACE_MAX_AXES; axis++) { /* the library refuses more */
         const CFI_dim_t *own = &array->dim[axes - 1 - (axis + components) % axes];

@@ -6,13 +6,16 @@ module headrace_fields
     implicit none
     private
     public :: field_list, add_field, add_offsets, check_complex, check_unmoved, read_origin, mistake_in, is_in_doubt
+    public :: headrace_selection, headrace_component, check_selections
 
     integer, parameter :: max_fields = 32, max_name = 255
     integer, parameter :: empty_or_unbounded = -1, none = 0, no_array = 1, bad_components = 3, no_last_bound = 4
     integer, parameter :: bad_offsets = 6, bad_origin = 7, unsure_complex = 8, moved_axes = 9
-    character(*), parameter :: fixes(none:moved_axes) = [character(180) :: "", &
+    integer, parameter :: bad_selection = 10, stray_selection = 12
+    character(*), parameter :: fixes(none:stray_selection) = [character(180) :: "", &
         "Follow each name with an array that is allocated or associated, and give the kind as `kind=`.", &
-        "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical.", &
+        "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical. " &
+        //"An array of records needs a `headrace_component` in `components`.", &
         "Give `component_axes` an entry for each field: 0 or more, and fewer than its array has axes.", &
         "Give an assumed-size array its last bound, as `a(:, :m)`. If it is empty, allocate it as `1:0` or skip the put.", &
         "Put a component's pointer or a `transpose` in parentheses, as `(x(2:))`: gfortran may pass a wrong address.", &
@@ -20,11 +23,31 @@ module headrace_fields
         "Give `origin` as a list of integers of 4 or 8 bytes, one for each axis that is cut.", &
         "Say how many of the put's arrays are complex, as `complex_arrays=1`, and write `real(state%psi)` for " &
         //"`state%psi%re`: gfortran passes that as all of `state%psi`.", &
-        "Give `axes` in `declare` or `component_axes` in `put`, and not both: each says which axes are the mesh's."]
+        "Give `axes` in `declare` or `component_axes` in `put`, and not both: each says which axes are the mesh's.", &
+        "Give `headrace_component` one record and a component of it that holds numbers, and is no pointer or " &
+        //"allocatable, as in `headrace_component(""x"", p, p%x)`.", &
+        "Put the whole records for a field that `components` names, as `""x"", particles`, and of the type that " &
+        //"`headrace_component` was given.", &
+        "Give each entry of `components` the name of one of the put's fields, and no two the same."]
+
+    !> As Selection in descriptor.c.
+    type, bind(c) :: c_selection
+        type(c_ptr) :: dtype = c_null_ptr
+        integer(c_int64_t) :: mistake = bad_selection, record_bytes = 0, offset = 0
+        integer(c_int64_t) :: ndim = 0, shape(max_axes) = 0, strides(max_axes) = 0
+    end type
+
+    !> What `headrace_component` returns. It may be kept for later puts.
+    type :: headrace_selection
+        private
+        character(max_name + 1) :: name = ""
+        type(c_selection) :: place
+    end type
 
     !> It points into itself, so it must have the TARGET attribute.
     type :: field_list
         integer(c_int) :: count, mistake  ! the first that was met
+        integer :: selected  ! how many of the fields are components
         logical :: may_be_unbounded(max_fields)  ! it is described as empty
         type(c_field) :: fields(max_fields)
         character(max_name + 2, c_char) :: names(max_fields)  ! with room to be too long, and refused
@@ -32,13 +55,20 @@ module headrace_fields
     end type
 
     interface
-        integer(c_int) function describe(array, components, field, strides) bind(c, name="headrace_describe")
+        integer(c_int) function describe(array, selection, components, field, strides) bind(c, name="headrace_describe")
             import :: c_field, c_int, c_ptr
             type(*), intent(in), target :: array(..)
+            type(c_ptr), value :: selection
             integer(c_int), value :: components
             type(c_field), intent(out) :: field
             type(c_ptr), value :: strides
         end function
+
+        subroutine select_in(record, component, selection) bind(c, name="headrace_select")
+            import :: c_selection
+            type(*), intent(in), target :: record(..), component(..)
+            type(c_selection), intent(out) :: selection
+        end subroutine
 
         integer(c_int) function reverse(numbers, reversed) bind(c, name="headrace_reverse")
             import :: c_int, c_int64_t, max_axes
@@ -61,13 +91,25 @@ module headrace_fields
 
 contains
 
+    !> Says that the field `name` is this component of each record. `record` is any one variable of their type, and its
+    !> values are not read. A mistake makes the put fail.
+    function headrace_component(name, record, component) result(selection)
+        character(*), intent(in) :: name
+        type(*), intent(in), optional, target :: record(..), component(..)  ! absent, if they are not allocated
+        type(headrace_selection) :: selection
+        selection%name = name
+        if (present(record) .and. present(component)) call select_in(record, component, selection%place)
+    end function
+
     !> An array that is not allocated or associated counts as absent. With no name either, nothing is added.
-    subroutine add_field(list, name, array, component_axes)
+    subroutine add_field(list, name, array, component_axes, selections)
         type(field_list), intent(inout), target :: list
         character(*), intent(in), optional :: name
         type(*), intent(in), optional, target :: array(..)
         integer, intent(in), optional :: component_axes(:)
-        integer(c_int) :: at, components
+        type(headrace_selection), intent(in), optional, target :: selections(:)
+        integer(c_int) :: at, components, each
+        type(c_ptr) :: selection
         if (list%mistake /= none) return
         if (present(name) .neqv. present(array)) list%mistake = no_array
         if (.not. (present(name) .and. present(array))) return
@@ -77,7 +119,14 @@ contains
         if (present(component_axes)) then
             if (at <= size(component_axes)) components = component_axes(at)
         end if
-        list%mistake = describe(array, components, list%fields(at), c_loc(list%strides(1, at)))
+        selection = c_null_ptr
+        if (present(selections)) then
+            do each = 1, size(selections)
+                if (selections(each)%name == name) selection = c_loc(selections(each)%place)
+            end do
+        end if
+        if (c_associated(selection)) list%selected = list%selected + 1
+        list%mistake = describe(array, selection, components, list%fields(at), c_loc(list%strides(1, at)))
         list%names(at) = name(:min(len_trim(name), max_name + 1))//c_null_char
         list%fields(at)%name = c_loc(list%names(at))
 #ifdef FOR_GFORTRAN
@@ -85,6 +134,13 @@ contains
 #endif
         list%may_be_unbounded(at) = list%mistake == empty_or_unbounded
         if (list%may_be_unbounded(at)) list%mistake = none
+    end subroutine
+
+    !> Or a misspelt name would put a complex array whole.
+    subroutine check_selections(list, selections)
+        type(field_list), intent(inout) :: list
+        type(headrace_selection), intent(in) :: selections(:)
+        if (list%mistake == none .and. list%selected /= size(selections)) list%mistake = stray_selection
     end subroutine
 
     !> `offsets` has one set, or several of one length, end to end. By default every array has the first.

@@ -10,7 +10,7 @@ module headrace
     use headrace_fields
     implicit none
     private
-    public :: headrace_producer, headrace_receipt, headrace_index
+    public :: headrace_producer, headrace_receipt, headrace_index, headrace_component, headrace_selection
     public :: HEADRACE_OK, HEADRACE_BAD_ARGUMENT, HEADRACE_BAD_RUN, HEADRACE_WRONG_VERSION, HEADRACE_NOT_OPEN
     public :: HEADRACE_NO_RESOURCES
 
@@ -245,6 +245,8 @@ contains
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
     !> `empty` says that an array which looks empty is so. gfortran passes an empty `particles%x` just as it does `a(0:*)`.
     !> `complex_arrays` says how many arrays are complex. gfortran passes `state%psi%re` just as it does `state%psi`.
+    !> `components` has a `headrace_component` for each field whose array is of records. The component is then read where
+    !> it lies, within the deadline. gfortran would copy `particles%x` before the call.
     subroutine put_fields(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
                           name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, &
                           name11, array11, name12, array12, name13, array13, name14, array14, name15, array15, &
@@ -252,7 +254,7 @@ contains
                           name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
                           name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
-                          receipt, stat, errmsg, empty, complex_arrays, part)
+                          receipt, stat, errmsg, empty, complex_arrays, part, components)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -270,6 +272,7 @@ contains
         integer, intent(out), optional :: stat
         class(*), intent(inout), optional, target :: errmsg  ! a text among the arrays shifts the lengths of CHARACTER(*)
         logical, intent(in), optional :: empty
+        type(headrace_selection), intent(in), optional, target :: components(:)
         type(field_list), target :: list
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
@@ -287,38 +290,40 @@ contains
         end if
         list%count = 0
         list%mistake = 0
-        call add_field(list, name1, array1, component_axes)
-        call add_field(list, name2, array2, component_axes)
-        call add_field(list, name3, array3, component_axes)
-        call add_field(list, name4, array4, component_axes)
-        call add_field(list, name5, array5, component_axes)
-        call add_field(list, name6, array6, component_axes)
-        call add_field(list, name7, array7, component_axes)
-        call add_field(list, name8, array8, component_axes)
-        call add_field(list, name9, array9, component_axes)
-        call add_field(list, name10, array10, component_axes)
-        call add_field(list, name11, array11, component_axes)
-        call add_field(list, name12, array12, component_axes)
-        call add_field(list, name13, array13, component_axes)
-        call add_field(list, name14, array14, component_axes)
-        call add_field(list, name15, array15, component_axes)
-        call add_field(list, name16, array16, component_axes)
-        call add_field(list, name17, array17, component_axes)
-        call add_field(list, name18, array18, component_axes)
-        call add_field(list, name19, array19, component_axes)
-        call add_field(list, name20, array20, component_axes)
-        call add_field(list, name21, array21, component_axes)
-        call add_field(list, name22, array22, component_axes)
-        call add_field(list, name23, array23, component_axes)
-        call add_field(list, name24, array24, component_axes)
-        call add_field(list, name25, array25, component_axes)
-        call add_field(list, name26, array26, component_axes)
-        call add_field(list, name27, array27, component_axes)
-        call add_field(list, name28, array28, component_axes)
-        call add_field(list, name29, array29, component_axes)
-        call add_field(list, name30, array30, component_axes)
-        call add_field(list, name31, array31, component_axes)
-        call add_field(list, name32, array32, component_axes)
+        list%selected = 0
+        call add_field(list, name1, array1, component_axes, components)
+        call add_field(list, name2, array2, component_axes, components)
+        call add_field(list, name3, array3, component_axes, components)
+        call add_field(list, name4, array4, component_axes, components)
+        call add_field(list, name5, array5, component_axes, components)
+        call add_field(list, name6, array6, component_axes, components)
+        call add_field(list, name7, array7, component_axes, components)
+        call add_field(list, name8, array8, component_axes, components)
+        call add_field(list, name9, array9, component_axes, components)
+        call add_field(list, name10, array10, component_axes, components)
+        call add_field(list, name11, array11, component_axes, components)
+        call add_field(list, name12, array12, component_axes, components)
+        call add_field(list, name13, array13, component_axes, components)
+        call add_field(list, name14, array14, component_axes, components)
+        call add_field(list, name15, array15, component_axes, components)
+        call add_field(list, name16, array16, component_axes, components)
+        call add_field(list, name17, array17, component_axes, components)
+        call add_field(list, name18, array18, component_axes, components)
+        call add_field(list, name19, array19, component_axes, components)
+        call add_field(list, name20, array20, component_axes, components)
+        call add_field(list, name21, array21, component_axes, components)
+        call add_field(list, name22, array22, component_axes, components)
+        call add_field(list, name23, array23, component_axes, components)
+        call add_field(list, name24, array24, component_axes, components)
+        call add_field(list, name25, array25, component_axes, components)
+        call add_field(list, name26, array26, component_axes, components)
+        call add_field(list, name27, array27, component_axes, components)
+        call add_field(list, name28, array28, component_axes, components)
+        call add_field(list, name29, array29, component_axes, components)
+        call add_field(list, name30, array30, component_axes, components)
+        call add_field(list, name31, array31, component_axes, components)
+        call add_field(list, name32, array32, component_axes, components)
+        if (present(components)) call check_selections(list, components)
         call add_offsets(list, offsets, ragged)
         call check_complex(list, complex_arrays)
         if (present(component_axes)) call check_unmoved(list, component_axes, has_axes(self, kind))

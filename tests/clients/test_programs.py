@@ -239,6 +239,31 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
     }
 
 
+@pytest.mark.parametrize("options", ["-std=f2018 -fcheck=all", "-Ofast"])
+def test_fortran_components_of_records_arrive_and_the_compiler_copies_none(world, clients, options):
+    """Bugs N81 and N73. The first options report each copy, and with the second it would overflow the stack."""
+    need("gfortran", "pkg-config")
+    program, flags = world.directory / "records", clients.flags("headrace-fortran")
+    run("gfortran", *options.split(), HERE / "records.f90", "-o", program, *flags)
+    command = "sh", "-c", f"ulimit -s 4096 && exec {program}"
+    assert finish(world, *command, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
+    puts = {row.put.kind: row.put for row in world.keeper.of(Offered)}
+    assert {kind: put.count for kind, put in puts.items() if put.count} == {
+        "section": 3, "complex": 3, "mesh": 1, "crowd": 1
+    }  # fmt: skip
+    ids, three = np.arange(1, 7, dtype="i4"), np.arange(3, dtype="i4")
+    v = 100.0 * ids[:, None] + [1, 2, 3]
+    section = {"id": ids, "x": 10.0 * ids, "v": v[:, ::-2], "sign": -ids.astype("i1")}
+    parts = {"re": np.float32(three + 1), "im": np.float32(three + 4), "plain": three + 7, "id": ids[[4] * 3]}
+    expected = {
+        "section": {i: {name: each[2 * i + 1].tobytes() for name, each in section.items()} for i in range(3)},
+        "complex": {i: {name: each[i].tobytes() for name, each in parts.items()} for i in range(3)},
+        "mesh": as_delivered([((0, 0), {"v": v.reshape(2, 3, 3)})]),
+    }
+    world.until(lambda: all(len(world.delivered(puts[kind])) == len(expected[kind]) for kind in expected))
+    assert {kind: world.delivered(puts[kind]) for kind in expected} == expected
+
+
 @pytest.mark.parametrize("options", ["-O0", "-O2", "-Ofast", "-O2 -fsanitize=address"])
 def test_fortran_expressions_and_results_arrive(world, clients, options):
     need("gfortran", "pkg-config")
