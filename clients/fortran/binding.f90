@@ -86,6 +86,17 @@ module headrace_binding
             type(headrace_receipt), intent(out) :: receipt
         end function
 
+        integer(c_int) function c_put_boxes(out, step, kind, part, boxes, origins, origin_axes, fields, field_count, &
+                                            receipts) bind(c, name="headrace_put_boxes")
+            import :: c_field, c_int, c_int64_t, c_ptr, headrace_receipt
+            type(c_ptr), value :: out, kind
+            integer(c_int64_t), value :: step, part, boxes
+            integer(c_int64_t), intent(in) :: origins(*)
+            type(c_field), intent(in) :: fields(*)
+            integer(c_int), value :: origin_axes, field_count
+            type(headrace_receipt), intent(inout), optional :: receipts(*)
+        end function
+
         logical(c_bool) function c_staged(out, receipt) bind(c, name="headrace_staged")
             import :: c_bool, c_ptr, headrace_receipt
             type(c_ptr), value :: out

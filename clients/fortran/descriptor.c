@@ -151,15 +151,19 @@ bool headrace_is_complex_array(const headrace_field *field) {
     return field->ndim && (!strcmp(field->dtype, HEADRACE_COMPLEX64) || !strcmp(field->dtype, HEADRACE_COMPLEX128));
 }
 
-/* Returns how many numbers there are, or 0 unless they are a list of up to HEADRACE_MAX_AXES integers. */
-int headrace_reverse(const CFI_cdesc_t *numbers, int64_t *reversed) {
+/* Reverses a list of up to HEADRACE_MAX_AXES integers or, with a `rank` of 2, each of several. Returns how many
+ * numbers a list has, or 0 if they are no such thing. */
+int headrace_reverse(const CFI_cdesc_t *numbers, int rank, int64_t *reversed) {
     bool is_wide = numbers->type == CFI_type_int64_t;
-    if (numbers->rank != 1 || !(is_wide || numbers->type == CFI_type_int32_t)) return 0;
-    CFI_index_t count = numbers->dim[0].extent;
+    if (numbers->rank != rank || !(is_wide || numbers->type == CFI_type_int32_t)) return 0;
+    CFI_index_t count = numbers->dim[0].extent, lists = rank == 2 ? numbers->dim[1].extent : 1;
     if (count < 1 || count > HEADRACE_MAX_AXES) return 0;
-    for (CFI_index_t at = 0; at < count; at++) {
-        const void *number = (const char *)numbers->base_addr + at * numbers->dim[0].sm;
-        reversed[count - 1 - at] = is_wide ? *(const int64_t *)number : *(const int32_t *)number;
+    for (CFI_index_t list = 0; list < lists; list++, reversed += count) {
+        const char *first = (const char *)numbers->base_addr + list * numbers->dim[rank - 1].sm;
+        for (CFI_index_t at = 0; at < count; at++) {
+            const void *number = first + at * numbers->dim[0].sm;
+            reversed[count - 1 - at] = is_wide ? *(const int64_t *)number : *(const int32_t *)number;
+        }
     }
     return (int)count;
 }

@@ -6,13 +6,13 @@ module headrace_fields
     implicit none
     private
     public :: field_list, add_field, add_offsets, check_complex, check_unmoved, read_origin, mistake_in, is_in_doubt
-    public :: headrace_selection, headrace_component, check_selections
+    public :: headrace_selection, headrace_component, check_selections, read_origins, check_boxes
 
     integer, parameter :: max_fields = 32, max_name = 255
     integer, parameter :: empty_or_unbounded = -1, none = 0, no_array = 1, bad_components = 3, no_last_bound = 4
     integer, parameter :: bad_offsets = 6, bad_origin = 7, unsure_complex = 8, moved_axes = 9
-    integer, parameter :: bad_selection = 10, stray_selection = 12
-    character(*), parameter :: fixes(none:stray_selection) = [character(180) :: "", &
+    integer, parameter :: bad_selection = 10, stray_selection = 12, bad_origins = 13, not_for_boxes = 14
+    character(*), parameter :: fixes(none:not_for_boxes) = [character(180) :: "", &
         "Follow each name with an array that is allocated or associated, and give the kind as `kind=`.", &
         "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical. " &
         //"An array of records needs a `headrace_component` in `components`.", &
@@ -28,7 +28,9 @@ module headrace_fields
         //"allocatable, as in `headrace_component(""x"", p, p%x)`.", &
         "Put the whole records for a field that `components` names, as `""x"", particles`, and of the type that " &
         //"`headrace_component` was given.", &
-        "Give each entry of `components` the name of one of the put's fields, and no two the same."]
+        "Give each entry of `components` the name of one of the put's fields, and no two the same.", &
+        "Give `origins` as integers of 4 or 8 bytes, with a column for each box, and `receipts` only with them, and as many.", &
+        "With `origins`, leave out `origin` and `receipt`, and give `axes` in `declare` instead of `component_axes`."]
 
     !> As Selection in descriptor.c.
     type, bind(c) :: c_selection
@@ -70,10 +72,11 @@ module headrace_fields
             type(c_selection), intent(out) :: selection
         end subroutine
 
-        integer(c_int) function reverse(numbers, reversed) bind(c, name="headrace_reverse")
-            import :: c_int, c_int64_t, max_axes
+        integer(c_int) function reverse(numbers, rank, reversed) bind(c, name="headrace_reverse")
+            import :: c_int, c_int64_t
             type(*), intent(in) :: numbers(..)
-            integer(c_int64_t), intent(out) :: reversed(max_axes)
+            integer(c_int), value :: rank
+            integer(c_int64_t), intent(out) :: reversed(*)
         end function
 
         logical(c_bool) function is_complex_array(field) bind(c, name="headrace_is_complex_array")
@@ -201,11 +204,43 @@ contains
         type(*), intent(in) :: origin(..)
         integer(c_int64_t), intent(out) :: reversed(max_axes)
         integer(c_int), intent(out) :: axes
-        axes = reverse(origin, reversed)
+        axes = reverse(origin, 1, reversed)
         if (axes == 0) list%mistake = bad_origin
 #ifdef FOR_GFORTRAN
         if (axes > 0) call headrace_check_own(origin, list%mistake)
 #endif
+    end subroutine
+
+    !> Likewise for many boxes. `reversed` has a column for each.
+    subroutine read_origins(list, origins, reversed)
+        type(field_list), intent(inout) :: list
+        type(*), intent(in) :: origins(..)
+        integer(c_int64_t), allocatable, intent(out) :: reversed(:, :)
+        if (rank(origins) /= 2) then
+            list%mistake = bad_origins
+            return
+        end if
+        allocate (reversed(size(origins, 1), size(origins, 2, c_int64_t)))
+        if (reverse(origins, 2, reversed) == 0) list%mistake = bad_origins
+#ifdef FOR_GFORTRAN
+        if (size(reversed) > 0) call headrace_check_own(origins, list%mistake)
+#endif
+    end subroutine
+
+    !> `receipts` is their number, or -1. `is_for_one` says that the put has an argument that suits only one box.
+    subroutine check_boxes(list, origins, receipts, is_for_one)
+        type(field_list), intent(inout) :: list
+        integer(c_int64_t), allocatable, intent(in) :: origins(:, :)
+        integer, intent(in) :: receipts
+        logical, intent(in) :: is_for_one
+        if (list%mistake /= none) return
+        if (.not. allocated(origins)) then
+            if (receipts >= 0) list%mistake = bad_origins
+        else if (is_for_one) then
+            list%mistake = not_for_boxes
+        else if (receipts >= 0 .and. receipts /= size(origins, 2)) then
+            list%mistake = bad_origins
+        end if
     end subroutine
 
     !> Whether an array may be unbounded, and nothing in the put says that it is empty: not `empty`, not its offsets,

@@ -238,6 +238,7 @@ contains
     !> Each field is a name and then its array, or a single number. The arrays may be reused once this returns.
     !>
     !> `origin`, of integers of 4 or 8 bytes, places this put alone, as one of several boxes.
+    !> `origins` has a column for each of many boxes, which each array's last axis then counts. See headrace_put_boxes.
     !> `part` numbers a step's puts of a kind that is paired or has a domain, from 0 or 1. One that comes again says
     !> that the step is done again.
     !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
@@ -254,7 +255,7 @@ contains
                           name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
                           name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
-                          receipt, stat, errmsg, empty, complex_arrays, part, components)
+                          receipt, stat, errmsg, empty, complex_arrays, part, components, origins, receipts)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -273,6 +274,10 @@ contains
         class(*), intent(inout), optional, target :: errmsg  ! a text among the arrays shifts the lengths of CHARACTER(*)
         logical, intent(in), optional :: empty
         type(headrace_selection), intent(in), optional, target :: components(:)
+        type(*), intent(in), optional, target :: origins(..)
+        type(headrace_receipt), intent(inout), optional, contiguous :: receipts(:)
+        integer(c_int64_t), allocatable :: corners(:, :)
+        integer :: receipt_count
         type(field_list), target :: list
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
@@ -340,10 +345,17 @@ contains
             call read_origin(list, origin, reversed, origin_axes)
             placed = c_loc(reversed)
         end if
+        if (present(origins)) call read_origins(list, origins, corners)
+        receipt_count = -1
+        if (present(receipts)) receipt_count = size(receipts)
+        call check_boxes(list, corners, receipt_count, present(origin) .or. present(receipt) .or. present(component_axes))
         if (mistake_in(list, component_axes) /= "") then
             call fail(self, HEADRACE_BAD_ARGUMENT, trim(mistake_in(list, component_axes)), stat, message)
         else if (is_in_doubt(list, empty)) then
             call refuse_in_doubt(self, stat, message)
+        else if (present(origins)) then
+            call report(self, c_put_boxes(self%handle, wide(step), named, its_part, size(corners, 2, c_int64_t), corners, &
+                                          size(corners, 1), list%fields, list%count, receipts), stat, message)
         else
             call report(self, c_put(self%handle, wide(step), named, its_part, placed, origin_axes, list%fields, &
                                     list%count, got), stat, message)

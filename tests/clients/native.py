@@ -144,6 +144,19 @@ class NativeProducer:
         receipt.kind, receipt.producer = kind or "default", self
         return receipt
 
+    def put_boxes(self, step, kind, origins, part=-1, **values):
+        origins, alive = np.array(origins, np.int64), []
+        fields = (Field * len(values))(*(_field(name, value, alive) for name, value in values.items()))
+        receipts = (Receipt * len(origins))()
+        which = c.c_int64(step), text(kind), c.c_int64(part), c.c_int64(len(origins))
+        where = origins.ctypes, origins.shape[1]
+        self._check(
+            self.library.headrace_put_boxes(self.handle, *which, *where, fields, len(fields), receipts)
+        )
+        for receipt in (receipts := list(receipts)):
+            receipt.kind, receipt.producer = kind, self
+        return receipts
+
     def close(self, how=FINISHED):
         self._check(self.library.headrace_close(self.handle, how))
 

@@ -17,7 +17,7 @@ program records
     end type
 
     type(headrace_producer) :: out
-    type(headrace_receipt) :: receipt
+    type(headrace_receipt) :: receipt, receipts(2)
     type(headrace_selection) :: parts(4), unset
     type(particle) :: p
     type(particle), allocatable :: particles(:), cells(:, :)
@@ -25,7 +25,7 @@ program records
     type(charge) :: q
     complex, allocatable :: psi(:)
     complex :: z
-    integer :: i, stat
+    integer :: i, stat, corners(1, 2) = reshape([0, 3], [1, 2])
     character(200) :: message
 
     allocate (particles(6), crowd(4000000))
@@ -70,6 +70,19 @@ program records
     call refused("no two the same")
     call out%put(0, "x", particles, components=[parts(2), unset], stat=stat, errmsg=message)
     call refused("one of the put's fields")
+
+    call out%declare("boxes", tile=[3], target_after=1)
+    call out%put(0, "x", cells, kind="boxes", components=parts(2:2), origins=corners, receipts=receipts, part=1)
+    if (any(receipts%first /= [0, 1]) .or. any(receipts%kept /= 1)) error stop "a box has a wrong receipt"
+    call out%put(0, "x", cells(:, 1:0), kind="boxes", components=parts(2:2), origins=corners(:, 1:0))
+    call out%put(0, "x", cells, kind="boxes", components=parts(2:2), origins=corners, stat=stat, errmsg=message)
+    call refused("an `origin` of its own")
+    call out%put(1, "x", [1, 2], kind="boxes", origins=[0, 3], stat=stat, errmsg=message)
+    call refused("a column for each box")
+    call out%put(1, "x", [1, 2], kind="boxes", origins=corners, receipts=receipts(:1), stat=stat, errmsg=message)
+    call refused("and as many")
+    call out%put(1, "x", [1, 2], kind="boxes", origins=corners, component_axes=[0], stat=stat, errmsg=message)
+    call refused("instead of `component_axes`")
 
     crowd%size = 1
     call out%declare("crowd", bunch=size(crowd))

@@ -241,7 +241,7 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
 
 @pytest.mark.parametrize("options", ["-std=f2018 -fcheck=all", "-Ofast"])
 def test_fortran_components_of_records_arrive_and_the_compiler_copies_none(world, clients, options):
-    """Bugs N81 and N73. The first options report each copy, and with the second it would overflow the stack."""
+    """Bugs N81 and N73. The first options report a copy, and with the second it overflows the stack."""
     need("gfortran", "pkg-config")
     program, flags = world.directory / "records", clients.flags("headrace-fortran")
     run("gfortran", *options.split(), HERE / "records.f90", "-o", program, *flags)
@@ -249,7 +249,7 @@ def test_fortran_components_of_records_arrive_and_the_compiler_copies_none(world
     assert finish(world, *command, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
     puts = {row.put.kind: row.put for row in world.keeper.of(Offered)}
     assert {kind: put.count for kind, put in puts.items() if put.count} == {
-        "section": 3, "complex": 3, "mesh": 1, "crowd": 1
+        "section": 3, "complex": 3, "mesh": 1, "boxes": 1, "crowd": 1
     }  # fmt: skip
     ids, three = np.arange(1, 7, dtype="i4"), np.arange(3, dtype="i4")
     v = 100.0 * ids[:, None] + [1, 2, 3]

@@ -292,6 +292,6 @@ def test_a_kind_that_is_spared_loses_only_to_its_like():
     for step in range(20):
         for kind in "a" * 60 + "bbb":
             kept[kind] += bool(rank.put(step, kind, {"x": BOX}).kept and step >= 10)
-        rank._draws.present["b"].is_spared = True
+        rank.draws.present["b"].is_spared = True
         drain()
     assert kept["b"] == 30 and 60 < kept["a"] < 300

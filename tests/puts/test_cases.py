@@ -40,6 +40,14 @@ contains
             kind="{kind}", empty=(n == 0 .or. rows == 0) {origin})
     end subroutine
 
+    subroutine put_boxes(rank, step, boxes, origins, u, p) bind(c)
+        integer, value :: rank, step, boxes
+        integer(8), intent(in) :: origins(2, boxes)
+        real(4), intent(in) :: u(20, 4, boxes)
+        real(8), intent(in) :: p(3, 2)
+        call out(rank)%put(step, "u", u, "p", p, kind="{kind}", origins=origins(2:1:-1, :))
+    end subroutine
+
     subroutine close_rank(rank) bind(c)
         integer, value :: rank
         call out(rank)%close()
@@ -89,13 +97,27 @@ class FortranRank:
         sizes = origin[0], len(values["u"]), len(cell)
         self.module.put_box(self.rank, step, *sizes, *(array.ctypes for array in arrays))
 
+    def put_boxes(self, step, kind, origins, u, p):
+        arrays = [np.array(each, order="C") for each in (origins, u, p)]
+        self.module.put_boxes(self.rank, step, len(u), *(array.ctypes for array in arrays))
+
     def close(self):
         self.module.close_rank(self.rank)
 
 
+def in_boxes(opener, case, rank):
+    """A rank that puts its mesh in one call, as a box for each row of tiles."""
+    out, (rows, _), (height, _) = opener(rank=rank), case.corners, case["tile"]
+    out.put = lambda step, kind, u, p: out.put_boxes(
+        step, kind, [(row, 0) for row in rows], u=np.stack([u[row : row + height] for row in rows]), p=p
+    )
+    return out
+
+
 @pytest.mark.parametrize("client", ["python", "c", "fortran"])
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize("name", [*CASES, "shared, in boxes", "shared in a window, in boxes"])
 def test_each_sample_is_exact_and_has_its_true_chance(name, client, clients, tmp_path, monkeypatch):
+    name, is_in_boxes, _ = name.partition(", in boxes")
     case, config = CASES[name], make_run(tmp_path, "ring_mb = 32\ndeadline_ms = 400")
     monkeypatch.setenv("HEADRACE_RUN", str(tmp_path))
     if client == "fortran":
@@ -103,4 +125,6 @@ def test_each_sample_is_exact_and_has_its_true_chance(name, client, clients, tmp
         openers = [partial(FortranRank, compiled(case, clients, tmp_path))]
     else:  # with a domain, a Python rank lies between two of C's
         openers = [partial(NativeProducer, clients.library, tmp_path), partial(Producer, tmp_path)]
+    if is_in_boxes:
+        openers = [partial(in_boxes, opener, case) for opener in openers]
     play(case, config, openers[client == "python" :], is_reversed=client == "fortran")

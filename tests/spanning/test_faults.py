@@ -418,9 +418,9 @@ def test_ranks_that_can_afford_different_shares_drop_the_same_steps(later):
     nodes, steps, declared = Nodes(4), 400, whole(16 * 8, **later)
     ranks = [nodes.rank(n, n % 4, **declared) for n in range(16)]
     for rank in ranks:
-        kind = rank._draws.begin_kind(KIND, rank.kinds.declared[KIND].cut)
+        kind = rank.draws.begin_kind(KIND, rank.kinds.declared[KIND].cut)
         kind.share = 0.5 + rank.rank / 40
-        rank._draws._fitting = lambda *_, share=kind.share: (share, 1.0)
+        rank.draws._fitting = lambda *_, share=kind.share: (share, 1.0)
     for step in range(steps):
         for rank in ranks:
             rank.put(step, KIND, {"origin": (8 * rank.rank,), "u": np.zeros(8)})

@@ -178,6 +178,15 @@ headrace_status headrace_put_part(headrace *out, int64_t step, const char *kind,
                                   const int64_t *origin, int origin_axes, const headrace_field *fields,
                                   int field_count, headrace_receipt *receipt);
 
+/* Puts many boxes of one shape, just as headrace_put_at would put each, but far quicker for those that are not kept.
+ * The kind must have a `tile`, and no `domain`, `max_weight` or `particles`. Each field's first axis counts the boxes,
+ * but a scalar or a `shared` array goes to every box. `origins` has `origin_axes` numbers for one box after another.
+ * All are one `part`, which may be HEADRACE_NO_PART. `receipts` is NULL, or has room for each box's.
+ * If any box is wrong, none is put. But if memory runs out, or a handler closes the producer, some may have been. */
+headrace_status headrace_put_boxes(headrace *out, int64_t step, const char *kind, int64_t part, int64_t boxes,
+                                   const int64_t *origins, int origin_axes, const headrace_field *fields,
+                                   int field_count, headrace_receipt *receipts);
+
 /* Whether a stager has had every kept sample, and the ledger knows it. It never waits, and works after
  * closing. Receipts from more than a million puts ago are forgotten, and give false. */
 bool headrace_staged(headrace *out, const headrace_receipt *receipt);

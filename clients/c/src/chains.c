@@ -54,6 +54,11 @@ void hr_begin_chains_step(Chains *chains, int64_t step, int64_t number) {
     chains->arriving = chains->due;
 }
 
+bool hr_awaits(Chains *chains, Box box) {
+    int place = *place_of(chains, box);
+    return place && chains->list[place - 1].steps_left;
+}
+
 Chain hr_take_chain(Chains *chains, Box box, bool is_empty) {
     int place = *place_of(chains, box);
     if (!place || !chains->list[place - 1].steps_left) return (Chain){.box = box};

@@ -49,3 +49,6 @@ bool hr_has_room_for_chain(const Chains *chains, const Kind *kind, int64_t bytes
 
 /* A put has been copied. `kept` says whether any of its own samples was, which begins a window. */
 void hr_extend_chain(Chains *chains, Chain chain, int64_t bytes, double took_s, bool kept);
+
+/* Whether a chain waits for that box in this step. */
+bool hr_awaits(Chains *chains, Box box);

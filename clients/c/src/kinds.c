@@ -79,17 +79,21 @@ bool hr_has_box(const Kind *kind, int64_t box, int64_t number) {
     return kind->boxes.size && place_of(kind->boxes, (struct SeenBox){box, number + 1})->mark == number + 1;
 }
 
+headrace_status hr_expect_boxes(Kind *kind, int64_t number, int64_t others) {
+    SeenBoxes old = kind->boxes, larger = {.size = MAX(8, old.size)};
+    while (2 * others >= larger.size) larger.size *= 2;
+    if (larger.size == old.size) return HEADRACE_OK;
+    if (!(larger.places = calloc((size_t)larger.size, sizeof *larger.places))) return hr_no_memory();
+    for (int64_t at = 0; at < old.size; at++)
+        if (old.places[at].mark == number + 1) *place_of(larger, old.places[at]) = old.places[at];
+    free(old.places);
+    kind->boxes = larger;
+    return HEADRACE_OK;
+}
+
 headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t others) {
-    SeenBoxes old = kind->boxes;
     struct SeenBox added = {box, number + 1};
-    if (2 * others >= old.size) {
-        SeenBoxes larger = {.size = MAX(8, 2 * old.size)};
-        if (!(larger.places = calloc((size_t)larger.size, sizeof added))) return hr_no_memory();
-        for (int64_t at = 0; at < old.size; at++)
-            if (old.places[at].mark == added.mark) *place_of(larger, old.places[at]) = old.places[at];
-        free(old.places);
-        kind->boxes = larger;
-    }
+    TRY(hr_expect_boxes(kind, number, others));
     *place_of(kind->boxes, added) = added;
     return HEADRACE_OK;
 }

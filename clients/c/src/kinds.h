@@ -57,7 +57,10 @@ void hr_free_kinds(Kind *kinds);
 /* Whether a put of the kind had this box in the step whose budget has that number. */
 bool hr_has_box(const Kind *kind, int64_t box, int64_t number);
 
-/* Notes that one has, after at most so many others. */
+/* Makes room, so that hr_add_box cannot fail for up to so many `others`. It keeps the boxes of that step. */
+headrace_status hr_expect_boxes(Kind *kind, int64_t number, int64_t others);
+
+/* Notes that a put has had a box, after at most so many others. */
 headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t others);
 
 /* For the first put of all that names no kind: fails if it was probably meant for one that is declared. */

@@ -8,6 +8,7 @@
 #include <unistd.h>
 #include <unwind.h>
 
+#include "boxes.h"
 #include "memory.h"
 #include "rank.h"
 #include "status.h"
@@ -427,6 +428,38 @@ headrace_status headrace_put_part(headrace *out, int64_t step, const char *kind,
     if (out->refusal && !(0 < got.serial && got.serial <= out->last_serial)) return check_open(out);
     if (receipt) *receipt = got;
     return status;
+}
+
+static headrace_status put_boxes(headrace *out, Boxes *boxes, const char *kind, const headrace_field *fields) {
+    Rank *rank = &out->rank;
+    hr_start(&rank->stopwatch);
+    TRY(hr_check_boxes(boxes, rank, kind, fields));
+    for (int64_t at = 0; at < boxes->count && !out->refusal;) {
+        headrace_receipt got;
+        const headrace_field *own = hr_fields_of_box(boxes, at);
+        /* The time since the last put belongs to the step, which the first box may begin. */
+        rank->gathering.spent_s = hr_lap(&rank->stopwatch, &rank->gathering.excused_s);
+        TRY(put(out, boxes->step, kind, at ? HEADRACE_NO_PART : boxes->part, boxes->origins + at * boxes->axes,
+                boxes->axes, own, boxes->field_count, &got));
+        at = hr_count_boxes_after(boxes, at, rank, got);
+    }
+    if (boxes->count) spend(rank);
+    return HEADRACE_OK;
+}
+
+headrace_status headrace_put_boxes(headrace *out, int64_t step, const char *kind, int64_t part, int64_t count,
+                                   const int64_t *origins, int origin_axes, const headrace_field *fields,
+                                   int field_count, headrace_receipt *receipts) {
+    TRY(check_alone(out));
+    Boxes boxes = {.step = step, .part = part, .count = count, .origins = origins, .axes = origin_axes,
+                   .field_count = field_count, .receipts = receipts};
+    headrace *interrupted = called;
+    called = out;
+    headrace_status status = put_boxes(out, &boxes, kind, fields);
+    hr_free_boxes(&boxes);
+    hr_forget_unused_kind(&out->rank.kinds);
+    called = interrupted;
+    return out->refusal ? check_open(out) : status;
 }
 
 bool headrace_staged(headrace *out, const headrace_receipt *receipt) {

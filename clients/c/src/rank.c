@@ -39,12 +39,14 @@ static bool is_followed(const headrace_declaration *declared) {
     return declared->target_after || hr_has_domain(declared);
 }
 
+int64_t hr_box_at(const int64_t *origin, int axes) { return (int64_t)(XXH3_64bits(origin, (size_t)axes * 8) >> 1); }
+
 /* As _box in producer/rank.py: what a paired put shares with its target. */
 static headrace_status find_box(Put *put, int64_t given) {
     const headrace_declaration *declared = &put->kind->declared;
     put->entry.box = given ? given : put->earlier_puts;
     if (!is_followed(declared) || hr_is_matched_by_id(declared)) return HEADRACE_OK;
-    if (!given) put->entry.box = (int64_t)(XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * 8) >> 1);
+    if (!given) put->entry.box = hr_box_at(put->origin, hr_cut_axes(declared));
     if (!hr_has_box(put->kind, put->entry.box, put->number)) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Give each put of the kind '%s' in step %ld an `origin` of its own: that is how it finds "
@@ -274,6 +276,12 @@ static double keep_share_of(Rank *rank, const Kind *kind) {
     return MIN(1, keep_share);
 }
 
+void hr_expect_bytes(Rank *rank, int64_t bytes) {
+    rank->step_bytes = MIN(MAX_PUT_BYTES, rank->step_bytes + bytes);
+    /* Twice what waits for a target, since the gaps between large pieces are of no use. */
+    hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.held.bytes);
+}
+
 /* Adds a put to its step, and makes its draws. */
 static void enter(Rank *rank, Put *put) {
     Writer *writer = &rank->writer;
@@ -281,10 +289,8 @@ static void enter(Rank *rank, Put *put) {
     KindDraws *draws = &put->kind->draws;
     rank->budget.spent_s += rank->gathering.spent_s;
     rank->budget.excused_s += rank->gathering.excused_s;
-    rank->step_bytes = MIN(MAX_PUT_BYTES, rank->step_bytes + put->fields.bytes);
     rank->looks_left += LOOKS_A_PUT;
-    /* Twice what waits for a target, since the gaps between large pieces are of no use. */
-    hr_grow(writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.held.bytes);
+    hr_expect_bytes(rank, put->fields.bytes);
     if (rank->budget.puts < FIRST_PUTS) reclaim(rank);
     if (!put->earlier_puts) hr_begin_kind(&rank->draws, draws, &put->kind->declared, &rank->budget, writer);
     entry->incarnation = writer->incarnation;

@@ -30,6 +30,12 @@ typedef struct {
 /* Sets how much of the ring may be used from now on. It may read /proc. */
 void hr_heed_share(Rank *rank);
 
+/* What a paired box shares with its target. */
+int64_t hr_box_at(const int64_t *origin, int axes);
+
+/* The step's puts have so many more. The ring grows for them, if it may. */
+void hr_expect_bytes(Rank *rank, int64_t bytes);
+
 /* Nothing is published until the end, and nothing at all if it fails. */
 headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
                        int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt);

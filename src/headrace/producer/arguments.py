@@ -6,6 +6,8 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from headrace.core.columns import Ragged, checksum
 from headrace.core.handlers import raise_if_a_handlers
@@ -179,6 +181,12 @@ def box_of(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequenc
         shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)
         return shared << PLACE_BITS | earlier_puts
     return earlier_puts
+
+
+def boxes_at(origins: NDArray[np.int64]) -> list[int]:
+    """As `box_of`, for each of a paired mesh's boxes."""
+    packed, size = origins.astype("<i8").tobytes(), 8 * origins.shape[1]
+    return [xxh3_64_intdigest(packed[at : at + size]) >> 1 for at in range(0, len(packed), size)]
 
 
 def checked_step(step: Any) -> int:

@@ -11,6 +11,8 @@ The deadline and a full ring still stop any copy. That is in nobody's odds, and 
 clients/c/src/draws.c does the same. journal/one-share.md has the measurements.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
@@ -35,6 +37,8 @@ FEW_PIECES = 8  # a piece is large if fewer of it would use up the time or the r
 PAIRED_TURN = 2.62  # times its odds: a draw moves by 1 / 2.62, and must not land in another kind's turn
 # In 2**64ths. Draws that lie these apart come out even far sooner than independent ones, and are as fair.
 GOLDEN, SILVER, ONE = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 1 << 64
+
+Asked = tuple[int, int, float, float, float]  # a kind's puts, samples, slots, bytes and work
 
 
 class Need(Struct, gc=False):
@@ -155,6 +159,19 @@ class KindDraws(Struct, gc=False):
         """The draws of its step."""
         return 1 if self.is_one_piece else self.puts
 
+    @property
+    def asked(self) -> Asked:
+        return self.puts, self.samples, self.slots, self.nbytes, self.work
+
+    def ask_again(self, before: Asked, times: int) -> None:
+        """For so many more puts like the one that came after `before`."""
+        puts, samples, slots, nbytes, work = before
+        self.puts += times * (self.puts - puts)
+        self.samples += times * (self.samples - samples)
+        self.slots += times * (self.slots - slots)
+        self.nbytes += times * (self.nbytes - nbytes)
+        self.work += times * (self.work - work)
+
     def begin_step(self) -> None:
         self.steps += 1
         self.easy_steps += self.share == 1
@@ -188,6 +205,17 @@ class KindDraws(Struct, gc=False):
         run = 0 if self.is_one_piece else stretch // EVEN_STRETCHES
         start = xxh3_64_intdigest(name, self.seed + 1 + run)
         return (start + stretch * GOLDEN + shift) % ONE / ONE
+
+    def winners(self, step: int, boxes: Sequence[int], place: int, count: int) -> Sequence[int]:
+        """Which of so many whole puts in a row, from `place` on, may win. Only paired ones need `boxes`."""
+        if self.share == 1 or self.takes_turns:
+            return range(count)
+        if self.span:
+            return [at for at, box in enumerate(boxes) if self.draw(step, box, 0) < self.share]
+        points = np.arange(place, place + count, dtype=np.uint64)  # `draw`, for all at once
+        points *= np.uint64(SILVER)
+        points += np.uint64((self.seed + self.steps * GOLDEN) % ONE)
+        return list(np.flatnonzero(points < self.share * ONE).tolist())
 
 
 class Draws:

@@ -21,6 +21,7 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.settings.run import Run
 from headrace.producer.arguments import checked_step
+from headrace.producer.boxes import put_boxes
 from headrace.producer.budget import Stopwatch, work_done
 from headrace.producer.errands import (
     ERRAND_S,
@@ -33,7 +34,7 @@ from headrace.producer.errands import (
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank
-from headrace.producer.receipt import Receipt
+from headrace.producer.receipt import Receipt, Receipts
 from headrace.producer.share import RingShare
 from headrace.ring import declaration
 from headrace.ring.endings import leave_ending
@@ -339,6 +340,24 @@ class Producer:
                 with one for each sample: with a `domain`, for each tile of the domain.
         """
         return self._put_part(step, kind, fields, ())
+
+    @_alone
+    def put_boxes(
+        self, /, step: int, kind: str, origins: Any, *, part: int | None = None, **fields: Any
+    ) -> Receipts:
+        """Offer many boxes of one shape, just as a `put` of each would, but far quicker for those not kept.
+
+        Use it if a step has over a few thousand boxes. If any box is wrong, none is put.
+
+        Args:
+            step: As for `put`.
+            kind: One that is declared with a `tile`, and no `domain`, `max_weight` or `particles`.
+            origins: Whole numbers, with a row for each box.
+            part: As for `put`. All the boxes are one part.
+            **fields: By name, an array whose first axis counts the boxes, or a list with an array or a
+                number for each. A single number, or a `shared` array, goes to every box.
+        """
+        return put_boxes(self._rank, step, kind, origins, part, fields, self._after_put)
 
     def _put_part(
         self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]

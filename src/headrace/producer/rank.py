@@ -25,7 +25,7 @@ from headrace.producer.answers import StepAnswer
 from headrace.producer.arguments import NO_EXTRAS, PLAIN, Arguments, Extras, box_of, checked_step
 from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Stopwatch, TimeBudget
 from headrace.producer.chains import Chains
-from headrace.producer.draws import Draws, KindDraws
+from headrace.producer.draws import Asked, Draws, KindDraws
 from headrace.producer.gather import Fields
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, has_plain_origin
@@ -64,7 +64,7 @@ class Rank:
         """
         self._share = share
         self._config, self._random, self._remind = config, random, remind
-        self._stopwatch = stopwatch
+        self.stopwatch = stopwatch
         self.rank, self.incarnation = rank, new_id(random)
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
@@ -72,10 +72,14 @@ class Rank:
         self.step: int | None = None
         self._forgotten_step = NO_STEP  # the present one, if a further put of it is another attempt
         self.kinds = Kinds(config, rank, self.writer)
-        self._draws = Draws(self.writer, self.budget, self.incarnation)
-        self._arguments = Arguments(rank, self.kinds, self._draws, self.budget, stopwatch)
-        self._room = RingRoom(config, rank, self.writer, self._draws, self.budget, stopwatch.own_now)
+        self.draws = Draws(self.writer, self.budget, self.incarnation)
+        self.arguments = Arguments(rank, self.kinds, self.draws, self.budget, stopwatch)
+        self._room = RingRoom(config, rank, self.writer, self.draws, self.budget, stopwatch.own_now)
         self._box_copier = self._room.box_copier
+
+    @property
+    def chains(self) -> Chains:
+        return self._room.chains
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         self.kinds.declare(kind, declaration)
@@ -108,22 +112,22 @@ class Rank:
         afterwards: Callable[[], float] = lambda: 0.0,
     ) -> Receipt:
         """`afterwards` does the rest of the call, unless it goes the short way, and returns its `spend`."""
-        began = self._stopwatch.start()
+        began = self.stopwatch.start()
         if type(step) is not int:
-            self._stopwatch.may_sleep(not isinstance(step, PLAIN))
+            self.stopwatch.may_sleep(not isinstance(step, PLAIN))
             step = checked_step(step)
-        is_again, self._arguments.part = step == self._forgotten_step, ""
+        is_again, self.arguments.part = step == self._forgotten_step, ""
         if (self.kinds.has_ids or "part" in values) and not layout:
-            is_part_again, values = self._arguments.heed_part(step, kind, values)
+            is_part_again, values = self.arguments.heed_part(step, kind, values)
             is_again |= is_part_again
         extras = NO_EXTRAS
         if self.kinds.says_more:
-            extras, values = self._arguments.split_extras(step, kind, values)
+            extras, values = self.arguments.split_extras(step, kind, values)
         is_first = is_again or step != self.step
         is_among_many = not is_first and self.budget.puts >= FIRST_PUTS
         if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began, extras)):
             return receipt
-        kind, fields, box, is_read = self._arguments.check(step, kind, values, layout, began, is_first)
+        kind, fields, box, is_read = self.arguments.check(step, kind, values, layout, began, is_first)
         counts: Sequence[int] = ()  # of its samples, by class
         if extras.weight is not None and isinstance(fields, Whole) and fields.count:
             fields.weigh(classes := classes_of(fields.cut, extras.weight, fields.origin, fields.sizes, step))
@@ -132,18 +136,18 @@ class Rank:
 
         # The arguments are good. Nothing above has changed what a later put may do.
         self.writer.begin()
-        self._stopwatch.may_sleep(False)
+        self.stopwatch.may_sleep(False)
         if is_first:
             self._begin_step(step, is_again)
         put = self._enter(step, kind, known, fields, box, began, extras.answer, counts)
-        put.stop_at = min(self._arguments.stop_at, began + is_read * self._spare_s(put.is_target))
+        put.stop_at = min(self.arguments.stop_at, began + is_read * self._spare_s(put.is_target))
         chunks: list[WrittenChunk] = []
         if has_slot := self._room.find_slot(put):
             self._room.copy(put, fields, chunks)
         elif put.draws.is_common:
             self._box_copier.note_no_slot(put.id, put.outline)
-        if put.kept < put.allowed and self._draws.may_fit(put.draws, put.outline):
-            self._draws.was_cut = True
+        if put.kept < put.allowed and self.draws.may_fit(put.draws, put.outline):
+            self.draws.was_cut = True
         self.budget.untimed_s += UNTIMED_S
         spent_s = self.spend()  # now, so that the entry has it
         receipt = (
@@ -154,7 +158,7 @@ class Rank:
         self.writer.end()
         spent_s += afterwards()
         if put.copied_bytes:
-            self._draws.note_copying(put.draws, put.copied_bytes, spent_s)
+            self.draws.note_copying(put.draws, put.copied_bytes, spent_s)
         elif put.draws.is_common:  # it has no shorter way
             self.budget.brief_s, self.budget.brief_puts = (
                 self.budget.brief_s + spent_s,
@@ -168,13 +172,13 @@ class Rank:
     def _begin_step(self, step: int, is_again: bool) -> None:
         self.heed_share()
         if self.step is not None:
-            self._draws.end_step()
+            self.draws.end_step()
             self.budget.next_step()
-            self._stopwatch.next_step()
+            self.stopwatch.next_step()
             if is_again or step < self.step:
                 self.incarnation, self._room.chains = self.incarnation + 1, Chains()  # see `forget`
-        self.step = self._arguments.step = step
-        self._arguments.boxes, self._forgotten_step = set(), NO_STEP
+        self.step = self.arguments.step = step
+        self.arguments.boxes, self._forgotten_step = set(), NO_STEP
         self._room.begin_step(step)
 
     def _enter(
@@ -195,13 +199,13 @@ class Rank:
             Outline.of(fields),
         )
         self._room.expect(fields.nbytes)
-        draws = self._draws.present.get(kind) or self._draws.begin_kind(kind, cut)
+        draws = self.draws.present.get(kind) or self.draws.begin_kind(kind, cut)
         id = PutId(self.rank, self.incarnation, step, kind, fields.count, draws.samples)
         put = Put(id, known, draws, outline, box, began, min(1.0, writer.keep_rate * known.weight), id.count)
         if answer:
             _keep_to(answer, put)
         if draws.is_common:
-            self._arguments.boxes.update((f"{box} {kind}", self._arguments.part))
+            self.arguments.boxes.update((f"{box} {kind}", self.arguments.part))
             wanted, allowed, put.odds, put.box = self._box_copier.decide(
                 id, draws, outline, put.keep_share, counts
             )
@@ -212,14 +216,14 @@ class Rank:
         if (keep_share := put.keep_share) < 1:
             self._draw_for_keep_rate(put, counts)
             keep_share = mean_share(counts, keep_share) if counts else keep_share
-        pieces = self._draws.pieces(draws, outline, keep_share)
+        pieces = self.draws.pieces(draws, outline, keep_share)
         put.allowed = put.wanted
         if draws.share < 1:
             won = math.ceil(pieces * draws.share - draws.draw(step, box, self.budget.puts))
             put.allowed, put.odds = -(-put.wanted * won // pieces), min(1.0, pieces * draws.share)
-        self._draws.ask(draws, outline, keep_share, pieces)
+        self.draws.ask(draws, outline, keep_share, pieces)
         if draws.span:
-            self._arguments.boxes.update((f"{box} {kind}", self._arguments.part))
+            self.arguments.boxes.update((f"{box} {kind}", self.arguments.part))
             put.is_target = self._room.chains.awaits((kind, box))
             put.chain = self._room.chains.take((kind, box), is_empty=not id.count)
         return put
@@ -235,12 +239,12 @@ class Rank:
         entry = PutEntry(
             id.incarnation, id.step, id.count, put.wanted, put.kept, ring.CUT_REASONS.index(put.reason),
             put.outline.nbytes, put.known.name_at, ring.NO_SLOT, put.keep_share,
-            (budget.spent_s + budget.excused_s) * 1e3, put.began, self._stopwatch.waited_s * 1e3, id.first,
+            (budget.spent_s + budget.excused_s) * 1e3, put.began, self.stopwatch.waited_s * 1e3, id.first,
             put.odds if put.kept or put.draws.is_common else 1.0, put.box, put.gate,
         )  # fmt: skip
         for chunk in chunks:
-            self._draws.slots.taken += 1
-            self._draws.room.taken += aligned(chunk.nbytes)
+            self.draws.slots.taken += 1
+            self.draws.room.taken += aligned(chunk.nbytes)
         return Receipt(
             id.rank, id.incarnation, id.step, id.kind, id.first, id.count, put.kept, self, put.wanted,
             put.reason, self.writer.publish_put(entry, chunks), 0, 0,
@@ -274,7 +278,7 @@ class Rank:
         None if it must go the long way: to be copied, to be refused, or as its kind's first of the step.
         """
         kind = DEFAULT_KIND if kind is None else kind
-        if type(kind) is not str or (draws := self._draws.present.get(kind)) is None:
+        if type(kind) is not str or (draws := self.draws.present.get(kind)) is None:
             return None
         if draws.is_common:
             return self._count_box(step, kind, draws, values, extras)
@@ -283,14 +287,14 @@ class Rank:
         is_excess = not is_drawn and budget.puts > MOST_UNEXPECTED + budget.expected_puts
         if not (is_drawn or is_excess) and self._may_copy(is_target=False):
             return None
-        outline, box = self._arguments.outline(kind, draws, values, layout)
+        outline, box = self.arguments.outline(kind, draws, values, layout)
         if outline is None or outline.schema != known.schema:
             return None
         if (keep_share := writer.keep_rate * known.weight) > 1:
             keep_share = 1.0
         if extras.answer and extras.answer.keep_share is not None:
             keep_share = extras.answer.keep_share
-        pieces = self._draws.pieces(draws, outline, keep_share)
+        pieces = self.draws.pieces(draws, outline, keep_share)
         is_target = bool(draws.span) and self._room.chains.awaits((kind, box))
         wins = not is_drawn or draws.draw(step, box, budget.puts) < pieces * draws.share
         if (is_target or (wins and is_drawn)) and self._may_copy(is_target):
@@ -301,13 +305,13 @@ class Rank:
 
         writer.begin()
         first, samples = draws.samples, outline.samples
-        self._draws.ask(draws, outline, mean_share(counts, keep_share) if counts else keep_share, pieces)
-        self._draws.was_cut |= wins
+        self.draws.ask(draws, outline, mean_share(counts, keep_share) if counts else keep_share, pieces)
+        self.draws.was_cut |= wins
         if draws.span:
-            self._arguments.boxes.update((f"{box} {kind}", self._arguments.part))
+            self.arguments.boxes.update((f"{box} {kind}", self.arguments.part))
         if is_target:
             self._room.chains.take((kind, box), is_empty=not samples)
-        is_counted = is_excess or self._draws.is_crowded
+        is_counted = is_excess or self.draws.is_crowded
         is_recorded = not is_counted and writer.slots_for_puts >= 2 + 2 * self._room.chains.due.puts
         if is_recorded and writer.catch_up(self.incarnation):
             id = PutId(self.rank, self.incarnation, step, kind, samples, first)
@@ -325,7 +329,7 @@ class Rank:
             receipt = self._count(step, kind, first, samples, draws.cut)
             budget.untimed_s += UNTIMED_COUNTING_S
         writer.end()
-        elapsed_s, excused_s = self._stopwatch.lap()
+        elapsed_s, excused_s = self.stopwatch.lap()
         budget.spent_s += elapsed_s - excused_s
         budget.excused_s += excused_s
         budget.brief_s += elapsed_s - excused_s
@@ -342,8 +346,8 @@ class Rank:
         if self._room.has_any_slot() or not (cut and has_plain_origin(values)):
             return None
         origin, values = split_origin(cut, origin, values)
-        outline, name = self._arguments.outlines.of(cut, values), f"{box_of(cut, origin, 0, ())} {kind}"
-        if outline is None or outline.schema != known.schema or name in self._arguments.boxes:
+        outline, name = self.arguments.outlines.of(cut, values), f"{box_of(cut, origin, 0, ())} {kind}"
+        if outline is None or outline.schema != known.schema or name in self.arguments.boxes:
             return None
         first, (samples, nbytes) = (
             draws.samples,
@@ -354,7 +358,7 @@ class Rank:
         if extras.weight is not None and samples:
             classes_of(cut, extras.weight, origin, outline.sizes, step)  # which raises if they are wrong
         writer.begin()
-        self._arguments.boxes.update((name, self._arguments.part))
+        self.arguments.boxes.update((name, self.arguments.part))
         id, keep_share = (
             PutId(self.rank, self.incarnation, step, kind, samples, first),
             writer.keep_rate * known.weight,
@@ -367,20 +371,48 @@ class Rank:
         self.spend()
         return receipt
 
+    def would_begin_step(self, step: int, kind: str, values: Mapping[str, Any]) -> bool:
+        """Or another attempt at the present one. Of the put's values, only `part` is needed."""
+        is_part_again, _ = self.arguments.heed_part(step, kind, values)
+        return is_part_again or step != self.step or step == self._forgotten_step
+
+    def may_try_winner(self, draws: KindDraws) -> bool:
+        """After a put that was only counted: whether one that wins its draw could fare better."""
+        if draws.share < 1:  # a slot may have come back by its turn
+            return self._spare_s(is_target=False) > 0
+        is_excess = self.budget.puts > MOST_UNEXPECTED + self.budget.expected_puts
+        return not is_excess and self._may_copy(is_target=False)
+
+    def count_again(
+        self, last: Receipt, times: int, before: Asked, boxes: Sequence[str], any_wins: bool
+    ) -> Receipt:
+        """Counts so many more puts like the last, none of them a target. Returns the first one's receipt."""
+        self.writer.begin()
+        self.draws.present[last.kind].ask_again(before, times)
+        self.draws.was_cut |= any_wins
+        self.budget.puts += times
+        self.budget.brief_puts += times
+        self.arguments.boxes.update(boxes)
+        receipt = self._count(last.step, last.kind, last.first + last.offered, times * last.offered, None)
+        self.writer.end()
+        receipt.offered = receipt._wanted = last.offered
+        self.budget.brief_s += self.spend()
+        return receipt
+
     def _may_copy(self, is_target: bool) -> bool:
         """Whether there is any time, and a slot."""
         return self._room.has_any_slot() and self._spare_s(is_target) > 0
 
-    def spend(self) -> float:
-        """Count the stopwatch's lap towards the present step. Returns what is not excused of it."""
-        budget, (elapsed_s, excused_s) = self.budget, self._stopwatch.lap()
+    def spend(self, lap: tuple[float, float] | None = None) -> float:
+        """Count a lap, by default the stopwatch's, towards the present step. Returns what is not excused."""
+        budget, (elapsed_s, excused_s) = self.budget, lap or self.stopwatch.lap()
         budget.spent_s += elapsed_s - excused_s
         budget.excused_s += excused_s
         self._report_time()
         return elapsed_s - excused_s
 
     def _report_time(self) -> None:
-        budget, watch = self.budget, self._stopwatch
+        budget, watch = self.budget, self.stopwatch
         self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
 
     def forget(self, first: int, last: int) -> None:
@@ -390,7 +422,7 @@ class Rank:
         step = NO_STEP if self.step is None else self.step
         self.writer.publish_forget(ForgetEntry(self.incarnation, first, last, step))
         if first <= step <= last:
-            self._arguments.boxes, self._forgotten_step = set(), step
+            self.arguments.boxes, self._forgotten_step = set(), step
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)

@@ -1,9 +1,14 @@
 """A put while the rank decides about it, and what its caller is told afterwards."""
 
-from typing import Protocol
+import operator
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import Protocol, overload
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.core.samples import Permutation, PutId
@@ -76,6 +81,64 @@ class Receipt(Struct, gc=False, eq=False):
         return (
             f"Receipt(rank={self.rank}, step={self.step}, kind={self.kind!r}, "
             f"offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
+        )
+
+
+class Receipts(Sequence[Receipt]):
+    """What `put_boxes` did. It is a sequence, with the receipt that each box's own put would have given."""
+
+    def __init__(self) -> None:
+        self._receipts: list[Receipt] = []  # each of one box, or of the first of several that were counted
+        self._starts = [0]  # their boxes, and then the number of all
+
+    def _add(self, receipt: Receipt, boxes: int = 1) -> None:
+        self._receipts.append(receipt)
+        self._starts.append(self._starts[-1] + boxes)
+
+    def _sum(self, of: Callable[[Receipt], int]) -> int:
+        boxes = map(operator.sub, self._starts[1:], self._starts)
+        return sum(map(operator.mul, map(of, self._receipts), boxes))
+
+    @property
+    def offered(self) -> int:
+        """How many samples all the boxes had."""
+        return self._sum(operator.attrgetter("offered"))
+
+    @property
+    def kept(self) -> int:
+        """How many of those were copied."""
+        return self._sum(operator.attrgetter("kept"))
+
+    @property
+    def dropped(self) -> dict[str, int]:
+        """How many of the rest were dropped for each reason."""
+        counts: Counter[str] = Counter()
+        for receipt, start, end in zip(self._receipts, self._starts, self._starts[1:], strict=False):
+            counts.update({reason: count * (end - start) for reason, count in receipt.dropped.items()})
+        return dict(counts)
+
+    @property
+    def staged(self) -> bool:
+        """Whether every box's receipt is."""
+        return all(receipt.staged for receipt in reversed(self._receipts))
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    @overload
+    def __getitem__(self, box: int) -> Receipt: ...
+    @overload
+    def __getitem__(self, box: slice) -> list[Receipt]: ...
+    def __getitem__(self, box: int | slice) -> Receipt | list[Receipt]:
+        if isinstance(box, slice):
+            return [self[each] for each in range(len(self))[box]]
+        at = bisect_right(self._starts, box := range(len(self))[box]) - 1
+        receipt = self._receipts[at]
+        return replace(receipt, first=receipt.first + (box - self._starts[at]) * receipt.offered)
+
+    def __repr__(self) -> str:
+        return (
+            f"Receipts(boxes={len(self)}, offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
         )
 
 
