@@ -52,7 +52,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built; [particles across ranks](particles-across-boxes.md#across-ranks-n100-designed-not-built) have a design. | [spanning](spanning.md), [from C](spanning-from-c.md) |
 | Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
-| The 500 ms | There is no call that puts many boxes. Opening still waits for a slow file system (N82). | |
+| The 500 ms | [One call for many boxes](many-boxes.md) takes only boxes of one shape, and no `domain`. Opening still [waits for a slow file system](slow-opening.md) (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
@@ -74,7 +74,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [components-of-records](components-of-records.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
+| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [many-boxes](many-boxes.md), [components-of-records](components-of-records.md), [slow-opening](slow-opening.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
 | Gradients | [streamed-round](streamed-round.md), [unchecked-steps](unchecked-steps.md), [physical-units](physical-units.md), [frameworks-told](frameworks-told.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [gpu-pace](gpu-pace.md), [learning](learning.md), [stream-or-disk](stream-or-disk.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md), [round-end](round-end.md), [trainer-seconds](trainer-seconds.md), [late-mean](late-mean.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |

@@ -46,11 +46,14 @@ def put_boxes(
     numbered = {} if part is None else {"part": part}
     _check_against_step(rank, step, kind, boxes, numbered)
     checking = rank.stopwatch.lap()  # which belongs to the step that the first box may begin
+    # To free the last step's boxes takes milliseconds, which must not pass for the time of the first copy.
+    earlier = rank.arguments.boxes
     receipts._add(rank.put(step, kind, boxes.put(0) | numbered, (), afterwards))
+    del earlier
     rank.spend(checking)
 
-    draws, budget, chains = rank.draws.present[kind], rank.budget, rank.chains
-    targets = [at for at, box in enumerate(boxes.numbers) if chains.awaits((kind, box))]
+    draws, budget, awaited = rank.draws.present[kind], rank.budget, rank.chains.awaited(kind)
+    targets = [at for at, box in enumerate(boxes.numbers) if box in awaited]
     winners = draws.winners(step, boxes.numbers, budget.puts - 1, boxes.count)
     while (at := len(receipts)) < boxes.count:
         fields, before = boxes.put(at), draws.asked

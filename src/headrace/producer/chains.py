@@ -70,6 +70,10 @@ class Chains:
     def awaits(self, box: Box) -> bool:
         return box[0] in self._kinds_awaited_whole or box in self._waiting
 
+    def awaited(self, kind: str) -> set[int]:
+        """A mesh's boxes that this step has yet to put as targets."""
+        return {box for its_kind, box in self._waiting if its_kind == kind}
+
     def take(self, box: Box, is_empty: bool) -> Chain | None:
         """The chain that waits for this put, if there is one. It ends unless it is passed to `extend`."""
         if (chain := self._waiting.get(box)) is None:

@@ -12,6 +12,7 @@ clients/c/src/draws.c does the same. journal/one-share.md has the measurements.
 """
 
 from collections.abc import Sequence
+from itertools import repeat
 
 import numpy as np
 from msgspec import Struct, field
@@ -208,13 +209,19 @@ class KindDraws(Struct, gc=False):
 
     def winners(self, step: int, boxes: Sequence[int], place: int, count: int) -> Sequence[int]:
         """Which of so many whole puts in a row, from `place` on, may win. Only paired ones need `boxes`."""
-        if self.share == 1 or self.takes_turns:
+        if self.share == 1 or self.takes_turns or self.spans * self.span >= ONE // 2:
             return range(count)
-        if self.span:
-            return [at for at, box in enumerate(boxes) if self.draw(step, box, 0) < self.share]
-        points = np.arange(place, place + count, dtype=np.uint64)  # `draw`, for all at once
-        points *= np.uint64(SILVER)
-        points += np.uint64((self.seed + self.steps * GOLDEN) % ONE)
+        if self.span:  # `draw`, for all at once. NumPy's sums wrap round at ONE.
+            names, steps = np.array(boxes, "<u8").view("V8").tolist(), self.spans * self.span
+            phases = np.fromiter(map(xxh3_64_intdigest, names, repeat(self.seed)), np.uint64) % steps
+            stretches = (phases + step) // steps
+            seeds = (stretches // EVEN_STRETCHES + (self.seed + 1)).tolist()
+            points = np.fromiter(map(xxh3_64_intdigest, names, seeds), np.uint64)
+            points += stretches * GOLDEN + self.number * SILVER % ONE
+        else:
+            points = np.arange(place, place + count, dtype=np.uint64)
+            points *= SILVER
+            points += (self.seed + self.steps * GOLDEN) % ONE
         return list(np.flatnonzero(points < self.share * ONE).tolist())
 
 
