@@ -2,6 +2,7 @@
 
 from itertools import count
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from headrace.core.stored.records import Offered
 from headrace.producer.budget import Stopwatch
 from headrace.ring.layout import BLOCKED_US
+from tests.docs.pages import Page
 from tests.producer.rig import World, each_client
 from tests.producer.test_one_draw import TICK_S, ticking_library, timeless_library, timeless_rank
 from tests.producer.test_ring import drained
@@ -111,6 +113,13 @@ def test_lists_are_taken_and_receipts_add_up(timeless_rank):
     kept = sum(receipt.kept for receipt in receipts)
     assert (receipts.offered, receipts.kept, receipts.dropped) == (12_000, kept, {"ring_full": 12_000 - kept})
     assert kept and not receipts.staged and [each.first for each in receipts[-2:]] == [11_996, 11_998]
+
+
+def test_the_guides_call_puts_every_box(timeless_rank):
+    boxes = [SimpleNamespace(corner=(64 * n, 0), level=n, u=np.ones((3, 64, 32))) for n in range(3)]
+    names = {"out": timeless_rank[0], "boxes": boxes, "step": 0, "t": 0.5}
+    exec(Page("docs/guides/python.md").block_with("put_boxes"), names)
+    assert [receipt.kept for receipt in names["receipts"]] == [2, 2, 2]
 
 
 def test_the_work_in_python_does_not_grow_with_the_boxes_that_are_only_counted(timeless_rank):

@@ -21,7 +21,7 @@ from headrace.producer.arguments import boxes_at, checked_step
 from headrace.producer.gather import NUMBERS, as_array
 from headrace.producer.kinds import UNDECLARED
 from headrace.producer.rank import Rank
-from headrace.producer.receipt import Receipts
+from headrace.producer.receipt import BoxReceipts
 from headrace.ring.declaration import MAX_NUMBER, Cut
 
 
@@ -33,11 +33,11 @@ def put_boxes(
     part: int | None,
     values: Mapping[str, Any],
     afterwards: Callable[[], float] = lambda: 0.0,
-) -> Receipts:
+) -> BoxReceipts:
     """`afterwards` is as in `Rank.put`."""
     rank.stopwatch.start()
     rank.stopwatch.may_sleep()  # it may read the caller's tensors
-    step, receipts = checked_step(step), Receipts()
+    step, receipts = checked_step(step), BoxReceipts()
     if not isinstance(kind, str):
         raise TypeError(f"Give `kind` as a string, not as {type(kind).__name__}.")
     boxes = Boxes(rank.kinds.declared.get(kind, UNDECLARED).cut, kind, origins, values)

@@ -34,7 +34,7 @@ from headrace.producer.errands import (
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank
-from headrace.producer.receipt import Receipt, Receipts
+from headrace.producer.receipt import BoxReceipts, Receipt
 from headrace.producer.share import RingShare
 from headrace.ring import declaration
 from headrace.ring.endings import leave_ending
@@ -344,7 +344,7 @@ class Producer:
     @_alone
     def put_boxes(
         self, /, step: int, kind: str, origins: Any, *, part: int | None = None, **fields: Any
-    ) -> Receipts:
+    ) -> BoxReceipts:
         """Offer many boxes of one shape, just as a `put` of each would, but far quicker for those not kept.
 
         Use it if a step has over a few thousand boxes. If any box is wrong, none is put.

@@ -84,7 +84,7 @@ class Receipt(Struct, gc=False, eq=False):
         )
 
 
-class Receipts(Sequence[Receipt]):
+class BoxReceipts(Sequence[Receipt]):
     """What `put_boxes` did. It is a sequence, with the receipt that each box's own put would have given."""
 
     def __init__(self) -> None:
@@ -137,9 +137,7 @@ class Receipts(Sequence[Receipt]):
         return replace(receipt, first=receipt.first + (box - self._starts[at]) * receipt.offered)
 
     def __repr__(self) -> str:
-        return (
-            f"Receipts(boxes={len(self)}, offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
-        )
+        return f"BoxReceipts(offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
 
 
 class Put(Struct, gc=False):
