@@ -170,3 +170,14 @@ def test_delays_that_strike_anybody_in_a_large_grid_leave_most_of_it_alone():
         late.clear()
         late.update(random.sample(range(1, 129), 4))
         assert len(slow.relieved) <= 128 // 8 + 4
+
+
+@pytest.mark.parametrize("is_decided", [False, True])
+def test_one_that_a_large_grid_finds_slow_while_the_sum_may_finish_goes_down_once_it_is_decided(is_decided):
+    slow, members = SlowNodes(0.0), range(1, 73)
+    for now in 0.2, 0.4, 0.6:
+        statuses = [status(me, transits=((72 - me % 2, 0.002), *[(1, now)] * (me > 68))) for me in members]
+        slow.judge(statuses, members, ROUND_S, now, is_held_up=True, may_finish=True)
+        assert not slow.relieved
+    slow.judge(statuses, members, ROUND_S, 0.65, is_held_up=not is_decided)
+    assert slow.sidelined == ({1} if is_decided else set())

@@ -81,7 +81,7 @@ def sums_with_ever_more_slow_stagers(takes_s, transit_s=0.01, stagers=72):
 
 
 def test_those_that_look_slow_behind_a_redo_do_not_each_begin_another():
-    assert len(sums_with_ever_more_slow_stagers(takes_s=1.8)) == 2
+    assert len(sums_with_ever_more_slow_stagers(takes_s=1.6)) == 2
 
 
 def test_a_redo_that_a_second_slow_stager_holds_up_is_given_up_once_it_has_doubled_the_waste():

@@ -43,7 +43,7 @@ from headrace.protocol.round.round import (
     RoundPhase,
 )
 from headrace.protocol.round.rows import Rows
-from headrace.protocol.round.slow_nodes import EVEN_STAKE, SlowNodes
+from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.times import RoundTimes
@@ -505,17 +505,14 @@ class Coordinator:
             planned, statuses, membership.patience_s + membership.heartbeat_s, now
         )
         assert self.routes is not None
-        judge_at = self._judge_at
-        if len(membership.seen) > EVEN_STAKE:  # among so many, some always look slow
-            left_until = self._waiting.left_alone_until(planned, self.routes, self.slow_nodes.queue_s)
-            judge_at = max(judge_at, left_until + self.round.wasted_s)
         effects: list[CoordinatorEffect] = []
         if is_stuck:
             effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
-        elif now >= judge_at and self.slow_nodes.is_due(self.times.round_s(self.statuses()), now):
+        elif now >= self._judge_at and self.slow_nodes.is_due(self.times.round_s(self.statuses()), now):
             self._judge_at = now + membership.reading_gap_s
             # Slices that trickle in could take many rounds' time.
-            effects += self._judge_speeds(now, is_held_up=True)
+            until = self._waiting.left_alone_until(planned, self.routes, self.slow_nodes.queue_s)
+            effects += self._judge_speeds(now, is_held_up=True, may_finish=now < until + self.round.wasted_s)
         if effects and not planned.needs.isdisjoint(self.slow_nodes.sidelined):
             return effects + self._step_round(PlanFailed(), now, "a stager is slow")
         if not is_stuck:
@@ -611,12 +608,14 @@ class Coordinator:
         return [*effects, *restored, Broadcast()]
 
     def _judge_speeds(
-        self, now: float, is_held_up: bool = False, proven: set[int] | None = None
+        self, now: float, is_held_up: bool = False, may_finish: bool = False, proven: set[int] | None = None
     ) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
         if proven is None:
-            slow.judge(self.statuses(), seen, self.times.round_s(self.statuses()), now, is_held_up)
+            slow.judge(
+                self.statuses(), seen, self.times.round_s(self.statuses()), now, is_held_up, may_finish
+            )
         elif proven:
             slow.sideline(proven, seen, self.times.round_s(self.statuses()), now)
         return _tell_of_slow(slow.relieved - relieved, slow.sidelined - sidelined, slow, self._membership)

@@ -72,12 +72,14 @@ class _Record:
     why: str = ""
     other_ends: set[int] = field(default_factory=set)  # if a broken link is all that it is relieved for
     is_holding_up: bool = False  # it has run up debt while the open round was overdue
+    is_reprieved: bool = False  # it goes down both steps once that round is decided
     late_s: float = 0.0  # the most that its slices have been late by meanwhile
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
     def step_down(self, why: str, is_sidelined: bool, round_s: float, now: float, stake: float = 1.0) -> None:
         self.debt_s, self.why, self.other_ends = _limit_s(round_s) / 2, why, set()
+        self.is_reprieved = False
         self.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
         if is_sidelined:
             self.sidelined.impose(stake * max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
@@ -176,11 +178,13 @@ class SlowNodes:
         round_s: float,
         now: float,
         is_held_up: bool = False,
+        may_finish: bool = False,
     ) -> None:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
 
         If the round `is_held_up` instead, a stager that is late, and then later, goes down both steps.
         A first silence never sidelines it: the same pause may have been charged before it was seen.
+        In a large grid some always look slow. So while the sum `may_finish`, they go down only after it.
         """
         judged_before, self._judged_at = self._judged_at, now
         elapsed_s = now - judged_before
@@ -224,10 +228,13 @@ class SlowNodes:
             record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
             is_proven = cost_s > 0 and (record.is_holding_up or not is_held_up)
             record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
-            if record.debt_s >= limit_s and is_proven:
+            is_slow = record.debt_s >= limit_s and is_proven
+            is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
+            if may_finish and len(members) > EVEN_STAKE and not is_one_pause:
+                record.is_reprieved |= is_slow
+            elif is_slow or (record.is_reprieved and not is_held_up):
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
-                is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
-                is_both = stager in self.relieved or is_held_up or stake > 1
+                is_both = stager in self.relieved or is_held_up or record.is_reprieved or stake > 1
                 record.step_down(why, is_both and not is_one_pause, round_s, now, stake)
         self._acquit(now)
         before = self.relieved

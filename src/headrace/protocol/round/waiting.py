@@ -112,7 +112,7 @@ class Waiting:
         return {stager for stager in silent if now < since[stager] + cost_s}, cost_s
 
     def left_alone_until(self, planned: Planned, routes: Routes, queue_s: float) -> float:
-        """Until when a large grid's sum is not searched for slow stagers.
+        """Until when a large grid's sum is not given up for a slow stager.
 
         To leave one out costs a redo, which fills the links and makes the next ones look slow. So the sum is
         first given that long, which at worst doubles the cost. See journal/stolen-time.md.
