@@ -34,6 +34,34 @@ Only the first change is beyond the noise. The first form gathered a block, foun
 **What stands in the way** is the memory's latency. To fetch one row of one field from a random place took 22 to 38 ns by `take`, and 27 to 39 by the native gather, which prefetches. That was my wrong guess: it gained nothing, and is not used.
 So three fields in no order cost about 95 ns a particle before any sorting. Huge pages brought a row of 24 bytes only from 36 ns to 26. Indexing rows as single items took twice as long as `take`.
 
+## Through the plugin
+
+An openPMD program writes positions and no cells, and its blocks of particles are not its mesh's: WarpX writes one for each of its own tiles. So the plugin must find the cells, and deal the particles out to the rank's boxes (`clients/adios2/sorting.cpp`).
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a particle is | openPMD's own attributes say so exactly. Any other program writes cells, as in C. | Parameters for the spacing would repeat what the stream says, and could disagree with it. |
+| Who finds the box | The rank | For the feeder to do it, one put would hold all of a rank's particles, apart from its boxes: a second layout in the ring, for one way in. |
+| A position that rounds into another rank's cell | The rank that wrote it keeps it, within 8 roundings of its type | A test with every particle on a cell's edge had some in no box of their rank, which would cost those boxes' samples. |
+| A particle in no box | It goes with the particle before it, and the feeder reports it as for any client | To give the rank up would end a whole run for one particle. A search for the nearest box is slow just when all are strays, and would then be reported as `deadline`. |
+| A rank with no `Put` of a species | A mistake, unless `skips_empty` is set | A program that writes particles only in every tenth step would give nine of ten samples with none. |
+| Turns | Particles take none | Any block of them may be needed by any box. |
+
+**A wrong guess:** that two outputs of one WarpX step are equal. Between two HDF5 outputs of the same step, 18% of the momenta differed in the last bit. So the test runs WarpX twice, with the same output once to the plugin and once to HDF5.
+Besides the two cases in `tests/plugin/test_warpx.py`, the ids in every tile were right for three axes, a moving window, and a species that is empty until step 12, file-based and variable-based. All of that was one rank, since conda-forge's WarpX has no MPI. Three ranks are tested only with a writer that imitates openPMD's layout.
+
+**Speed.** `EndStep` with six fields of 8 bytes in a mesh of 128³, in processor time on a busy machine, over four steps after the first:
+
+| Particles | Boxes | Milliseconds |
+|---|---|---|
+| 1 million | 1 | 40 to 41 |
+| 1 million, sorted by box | 64 | 47 to 50 |
+| 3 million, sorted by box | 64 | 125 to 145 |
+| 1 million, in no order | 64 | 94 to 97 |
+| 20 million | 64 | It stops at 201 to 205 |
+
+It was not profiled. A rank with more than fits loses every step, and not a share of them.
+
 ## What is left
 
 - Borrowed particles are charged to `simulation.memory_mb`, but only once a lender has answered, since nobody knows their number before.

@@ -8,7 +8,7 @@ endif()
 # ADIOS2 has it. It is never unloaded, since it closes its producer as the process exits.
 add_library(headrace_adios2 MODULE
   attributes.cpp blocks.cpp description.cpp engine.cpp frame.cpp intake.cpp internals.cpp openpmd.cpp overlaps.cpp
-  process.cpp settings.cpp turns.cpp)
+  process.cpp settings.cpp sorting.cpp species.cpp turns.cpp)
 target_compile_features(headrace_adios2 PRIVATE cxx_std_17)
 target_compile_options(headrace_adios2 PRIVATE -Wall -Wextra -Wshadow -Wconversion
   -ffp-contract=off -fno-strict-aliasing)  # for sums that are the same on every processor, and for internals.cpp

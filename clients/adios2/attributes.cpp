@@ -40,6 +40,7 @@ template <class T> void read(Attribute &out, const adios2::Attribute<T> &attribu
     out.is_real = std::is_floating_point_v<T>;
     if (!attribute.IsValue()) out.json = "[" + out.json + "]";
     if (!hr_is_json_object(("{\"\":" + out.json + "}").c_str())) out.json.clear();
+    if constexpr (std::is_same_v<T, std::string>) out.texts = values;
     if (values.size() != 1) return;
     if constexpr (std::is_same_v<T, std::string>) out.text = values[0];
     else if constexpr (std::is_same_v<T, long double>)

@@ -13,6 +13,7 @@ struct Attribute {
     std::vector<double> numbers;
     bool is_real = false; // they are no integers
     std::string text;
+    Names texts; // also of a list
     std::string json; // also empty for what JSON cannot hold, such as NaN or a complex number
 
     Attribute(adios2::IO io, const std::string &path);

@@ -62,6 +62,12 @@ std::string zeros(size_t count) {
     return "[" + json + "]";
 }
 
+// Of a mesh, or of a species in `particles`.
+std::string record_in(const Kind &kind, const std::string &component) {
+    if (kind.species_of(component).empty()) return record_of(component);
+    return component.substr(0, component.find('/', component.find('/') + 1));
+}
+
 bool takes_from(const Kind &kind, const std::string &record) {
     return kind.take.empty() || std::any_of(kind.take.begin(), kind.take.end(),
                                             [&](const auto &name) { return record_of(name) == record; });
@@ -81,12 +87,17 @@ void Description::note(const Kind &kind, const Frame &frame) {
     for (const std::string &path : is_openpmd ? openpmd::series_attributes(frame.iteration) : Names())
         if (!io.AttributeType(path).empty()) note_streams(path, path.substr(path.rfind('/') + 1));
     for (const std::string &path : frame.attribute_paths()) {
-        if (!starts_with(path, root)) continue;
         size_t name_at = path.rfind('/') + 1;
+        if (is_openpmd) {
+            std::string owner = openpmd::in_particles(io, frame.iteration, kind, path.substr(0, name_at - 1)),
+                        name = path.substr(name_at);
+            if (!owner.empty() && name != "value" && name != "shape") note(io, path, owner, name);
+        }
+        if (!starts_with(path, root)) continue;
         std::string owner = name_at > root.size() ? path.substr(root.size(), name_at - 1 - root.size()) : "",
                     name = path.substr(name_at);
         if (is_openpmd) {
-            if (name != "value" && name != "shape" && takes_from(kind, record_of(owner)))
+            if (name != "value" && name != "shape" && takes_from(kind, record_of(owner)) && kind.species_of(owner).empty())
                 note(io, path, owner, name);
         } else if (!variables.count(owner) && io.VariableType(owner).empty()) {
             note_streams(path, path);
@@ -153,8 +164,9 @@ const std::string &Description::of_step(const Kind &kind, const Frame &frame,
     take(STREAM, STREAM, false);
     for (const std::string &field : fields) {
         if (openpmd::is_offset(kind, field)) continue;
-        bool is_in_si = fields.count(openpmd::offset_of(kind, field));
-        if (is_openpmd) take(record_of(field), kind.renamed(field), is_in_si);
+        bool is_in_si = fields.count(openpmd::offset_of(kind, field)) ||
+                        (is_openpmd && record_in(kind, field) == kind.species_of(field) + "/position");
+        if (is_openpmd) take(record_in(kind, field), kind.renamed(field), is_in_si);
         take(field, kind.renamed(field), is_in_si); // a component's own override its record's
     }
     for (const auto &[key, value] : now) {

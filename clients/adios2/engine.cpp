@@ -219,30 +219,31 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         for (Engine *other : emptied) other->forget_frames();
     }
 
-    // Notes which iteration the variable is in. Returns the first kind that needs it, if any does.
-    const Kind *needed_by(const std::string &variable) {
+    // Notes which iteration the variable is in. Returns whether any kind needs it.
+    bool is_needed(const std::string &variable) {
         std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(variable) : "";
-        auto taker = std::find_if(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
+        bool is_taken = std::any_of(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
             return !name_in_kind(m_IO, iteration, kind, variable).empty();
         });
-        bool is_taken = taker != settings.kinds.end();
         if (!ended_early.count(iteration)) iterations.insert(iteration);
         else if (is_taken)
             throw Mistake("Write all of an iteration before the next is flushed: " + quoted(variable) +
                           " comes after its iteration has gone in. Or set `keep_flushed`, and close each.");
-        return is_taken ? &*taker : nullptr;
+        return is_taken;
     }
 
     // What these iterations have of the variable so far, or null if no kind needs it.
     Written *find(const std::string &variable) {
         if (auto found = known.find(variable); found != known.end()) return found->second;
-        const Kind *kind = needed_by(variable);
-        Written *written = kind ? &blocks.by_variable[variable] : nullptr;
+        Written *written = is_needed(variable) ? &blocks.by_variable[variable] : nullptr;
         if (written) {
             std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(variable) : "";
             written->name = variable;
-            // Every box needs a shared array, so it has no turn of its own.
-            written->is_spared = kind->has_domain || kind->shares(name_in_kind(m_IO, iteration, *kind, variable));
+            // Every box needs a shared array, and may need any block of particles, so those have no turns.
+            written->is_spared = std::any_of(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &one) {
+                std::string name = name_in_kind(m_IO, iteration, one, variable);
+                return !name.empty() && (one.has_domain || one.shares(name) || !one.species_of(name).empty());
+            });
         }
         return known[variable] = written;
     }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "internals.h"
 #include "overlaps.h"
 
 namespace headrace_adios2 {
@@ -295,6 +296,11 @@ std::vector<Box> match_followers(const Kind &kind, const Frame &frame, size_t ti
     return boxes;
 }
 
+void add_renamed(const Kind &kind, Fields &fields, const std::string &name, const Block &block) {
+    if (!fields.emplace(kind.renamed(name), block).second)
+        throw Mistake("Use `rename` to give each field a name of its own: two are " + quoted(kind.renamed(name)) + ".");
+}
+
 // If only as empty blocks.
 bool has_puts(const Kind &kind, const Frame &frame) {
     const auto &written = frame.blocks.by_variable;
@@ -308,8 +314,14 @@ bool has_puts(const Kind &kind, const Frame &frame) {
 std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind &kind,
                          const std::string &variable) {
     if (iteration.empty()) return kind.takes(variable) ? variable : "";
+    if (std::string name = openpmd::in_particles(io, iteration, kind, variable); !name.empty())
+        return kind.takes(name) ? name : "";
     std::string root = openpmd::root(io, iteration, kind),
                 name = variable.substr(std::min(root.size(), variable.size()));
+    if (starts_with(variable, root) && !kind.species_of(name).empty()) {
+        if (!kind.take.empty() && !std::count(kind.take.begin(), kind.take.end(), record_of(name))) return "";
+        throw Mistake("Take the mesh " + quoted(record_of(name)) + " in another kind than the species of that name.");
+    }
     return starts_with(variable, root) && (openpmd::is_field(kind, name) || openpmd::is_offset(kind, name))
                ? name
                : "";
@@ -332,13 +344,20 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     bool is_openpmd = !frame.iteration.empty();
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");
+    for (const std::string &entry : frame.is_bare ? Names() : kind.particles)
+        if (is_openpmd != (entry == record_of(entry)))
+            throw Mistake(is_openpmd ? "Give only the species' name in `particles`, as " + quoted(record_of(entry)) +
+                                           ": with openPMD its cells come from its positions."
+                                     : "Give the array of the cells in `particles`, as " + quoted(entry + "/cell") +
+                                           ": only openPMD says where a position lies on the mesh.");
     std::string root = frame.root(kind);
     Variables variables;
-    Arrays shared;
+    Arrays shared, particles;
     for (const auto &[variable, written] : frame.blocks.by_variable) {
         std::string name = name_in_kind(frame.io, frame.iteration, kind, variable);
         if (name.empty() || written.blocks.empty()) continue;
         if (kind.shares(name)) shared[name] = written.all_blocks();
+        else if (!kind.species_of(name).empty()) particles[name] = written.all_blocks();
         else variables[name] = &written;
     }
     if (is_openpmd && !variables.empty() && frame.io.AttributeType("/openPMD").empty())
@@ -346,6 +365,9 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
                       "`attribute_writing_ranks`.");
     if (!has_names && !frame.is_bare && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
     if (variables.empty()) {
+        if (!particles.empty())
+            throw Mistake("Write " + quoted(particles.begin()->first) + " only in steps and on ranks that have its " +
+                          "part of the mesh: this rank has particles, and no block for them to lie in.");
         std::vector<Box> none(kind.has_domain && has_begun);
         for (Box &box : none) box.is_none = true;
         return none;
@@ -381,19 +403,20 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     std::set<std::string> fields;
     for (const auto &entry : arrays) fields.insert(entry.first);
     for (const auto &entry : constants) fields.insert(entry.first);
-    attributes = description.of_step(kind, frame, fields);
     scalars.clear();
+    Numbers cells(tile.size()); // by which the window has moved
     if (kind.moving) {
         const auto &[name, blocks] = *arrays.begin();
         Numbers axes = cut_axes(kind, tile.size(), name, blocks[0]);
-        Numbers cells =
-            openpmd::window(frame.io, root + record_of(*fields.begin()), blocks[0].count.size(), axes);
+        cells = openpmd::window(frame.io, root + record_of(*fields.begin()), blocks[0].count.size(), axes);
         int64_t window = window_identity(frame.io, root, fields);
         for (Box &box : boxes) {
             for (size_t axis = 0; axis < axes.size(); axis++) box.origin[axis] += cells[axis];
             if (box.identity) box.identity = identity_of({box.identity, window});
         }
     }
+    if (!kind.particles.empty()) fields.merge(add_particles(kind, frame, particles, cells, boxes));
+    attributes = description.of_step(kind, frame, fields);
     for (Box &box : boxes) {
         if (!box.stand_in) complete(kind, frame, root, shared, box);
         else if (box.stand_in->origin.empty()) box.origin.clear();
@@ -483,12 +506,52 @@ void Intake::check_names(const Kind &kind, const Frame &frame, const std::string
         if (starts_with(entry.first, root)) names.insert(entry.first.substr(root.size()));
     if (!frame.iteration.empty()) names.merge(constants_of(kind, frame, root));
     for (const std::string &wanted : kind.take.empty() && names.empty() ? Names{root} : kind.take)
-        if (std::none_of(names.begin(), names.end(),
+        if (kind.species_of(wanted).empty() && // a species checks its own
+            std::none_of(names.begin(), names.end(),
                          [&](const auto &name) { return is_under(name, wanted); }))
             throw Mistake("There is no " + quoted(wanted) + ", only " + listed(names) +
                           ": correct the kind, or set `optional` if its arrays are defined later or on some "
                           "ranks only.");
     has_names = true;
+}
+
+// Before `complete`. Returns the names of the species' fields, as they were written.
+std::set<std::string> Intake::add_particles(const Kind &kind, const Frame &frame, const Arrays &written,
+                                            const Numbers &window, std::vector<Box> &boxes) {
+    if (tile.empty()) throw Mistake("Give `particles` only with a `tile` or a `domain`, for them to lie in.");
+    const Numbers ghosts = kind.ghosts.empty() ? Numbers(tile.size()) : kind.ghosts;
+    std::vector<GridAxis> grid;
+    for (const auto &[name, block] : boxes[0].fields) {
+        if (block.shape.empty())
+            throw Mistake("Write " + quoted(name) + " as a global array, or leave out `particles`: no rank knows " +
+                          "which cells a local or joined block has.");
+        if (frame.iteration.empty()) continue;
+        std::vector<GridAxis> own = grid_of(frame.io, frame.root(kind) + record_of(name), block.count.size(),
+                                            cut_axes(kind, tile.size(), name, block));
+        if (!grid.empty() && own != grid)
+            throw Mistake("Take " + quoted(boxes[0].fields.begin()->first) + " and " + quoted(name) +
+                          " in different kinds: their grids differ, so a particle has no one cell.");
+        grid = own;
+    }
+    for (size_t axis = 0; axis < grid.size(); axis++)
+        grid[axis].first_cell = window[axis] - (kind.has_domain ? ghosts[axis] : 0);
+    has_cells_reversed = grid.empty() && internals::is_column_major(frame.io);
+    std::vector<Extent> extents;
+    for (const Box &box : boxes) {
+        const auto &[name, block] = *(box.stand_in ? box.stand_in : &box)->fields.begin();
+        Numbers sizes = along(cut_axes(kind, tile.size(), name, block), block.count);
+        for (size_t axis = 0; axis < sizes.size(); axis++) sizes[axis] -= 2 * ghosts[axis];
+        extents.push_back({box.origin, sizes});
+    }
+    std::set<std::string> names;
+    for (const std::string &entry : kind.particles) {
+        const Species species(kind, frame, record_of(entry), written);
+        for (const auto &column : species.columns) names.insert(column.first);
+        std::vector<Fields> sorted = sort_into_boxes(kind, frame, record_of(entry), species, grid, extents);
+        for (size_t at = 0; at < boxes.size(); at++)
+            for (auto &[name, block] : sorted[at]) add_renamed(kind, boxes[at].particles, name, block);
+    }
+    return names;
 }
 
 Block Intake::repeated(const Scalar &scalar, const Numbers &count) {
@@ -504,12 +567,8 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
     for (const auto &[name, constant] : constants)
         box.fields[name] = repeated(constant.value, box.fields.at(constant.like).count);
 
-    std::map<std::string, Block> fields;
-    auto add = [&](const std::string &name, const Block &block) {
-        if (!fields.emplace(kind.renamed(name), block).second)
-            throw Mistake("Use `rename` to give each field a name of its own: two are " +
-                          quoted(kind.renamed(name)) + ".");
-    };
+    Fields fields;
+    auto add = [&](const std::string &name, const Block &block) { add_renamed(kind, fields, name, block); };
     for (const auto &[name, block] : box.fields) {
         if (kind.species.empty()) {
             add(name, block);
@@ -530,7 +589,8 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
     for (const std::string &name : kind.scalars)
         add(name, repeated(frame.scalar(name, has_one_number ? &first : nullptr), {}));
     for (const auto &[name, renamed] : kind.rename)
-        if (!fields.count(renamed)) throw Mistake("Rename only what the kind has, not " + quoted(name) + ".");
+        if (!fields.count(renamed) && !box.particles.count(renamed))
+            throw Mistake("Rename only what the kind has, not " + quoted(name) + ".");
     if (tile.empty() && !kind.bunch && !kind.target_after && !kind.max_weight) {
         add("@position", positions(box.origin[0], first.count[0], frame.blocks));
         box.origin.clear();
@@ -545,6 +605,8 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     std::copy(domain.begin(), domain.end(), declared.domain);
     declared.coarsen = kind.coarsen;
     declared.shared = kind.shared.empty() ? nullptr : kind.shared_fields.c_str();
+    declared.particles = kind.particles.empty() ? nullptr : kind.cells_fields.c_str();
+    declared.cells_reversed = has_cells_reversed;
     declared.max_weight = kind.max_weight;
     std::copy(kind.halo.begin(), kind.halo.end(), declared.halo);
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);

@@ -7,6 +7,7 @@
 
 #include "description.h"
 #include "openpmd.h"
+#include "sorting.h"
 
 namespace headrace_adios2 {
 
@@ -16,7 +17,8 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 
 // The arguments of one put.
 struct Box {
-    std::map<std::string, Block> fields;
+    Fields fields;
+    Fields particles;     // that lie in it. It has them even with a stand-in.
     Numbers origin;       // empty if each row is a sample
     int64_t identity = 0; // what it shares with its target, where its origin cannot tell
     int local_axis = -1;    // along which local blocks lie end to end
@@ -63,9 +65,11 @@ class Intake {
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     Numbers find_constants(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &arrays);
     void complete(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &shared, Box &box);
+    std::set<std::string> add_particles(const Kind &kind, const Frame &frame, const Arrays &written,
+                                        const Numbers &window, std::vector<Box> &boxes);
     Block repeated(const Scalar &scalar, const Numbers &count);
 
-    bool has_names = false, has_begun = false;
+    bool has_names = false, has_begun = false, has_cells_reversed = false;
     int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
     Numbers tile, domain;
     // Of a kind with a domain, as the C client counts them once there has been a box:

@@ -20,6 +20,11 @@ bool names_offsets(const Kind &kind) {
                        [](const auto &name) { return is_under(name, OFFSET); });
 }
 
+std::string folder_of(adios2::IO io, const std::string &iteration, const std::string &folder) {
+    std::string given = Attribute(io, "/" + folder + "Path").text;
+    return iteration + "/" + (given.empty() ? folder + "/" : given);
+}
+
 } // namespace
 
 bool is_series(adios2::IO io) {
@@ -60,10 +65,20 @@ std::optional<int64_t> number_in(const std::string &iteration) {
 }
 
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind) {
-    std::string folder = kind.species.empty() ? "meshes" : "particles";
-    std::string given = Attribute(io, "/" + folder + "Path").text;
-    return iteration + "/" + (given.empty() ? folder + "/" : given) +
-           (kind.species.empty() ? "" : kind.species + "/");
+    return kind.species.empty() ? folder_of(io, iteration, "meshes") : particles_root(io, iteration) + kind.species + "/";
+}
+
+std::string particles_root(adios2::IO io, const std::string &iteration) { return folder_of(io, iteration, "particles"); }
+
+std::string in_particles(adios2::IO io, const std::string &iteration, const Kind &kind, const std::string &path) {
+    if (kind.particles.empty()) return "";
+    std::string root = particles_root(io, iteration), name = path.substr(std::min(root.size(), path.size()));
+    return starts_with(path, root) && !kind.species_of(name).empty() ? name : "";
+}
+
+bool is_in_step(adios2::IO io, const std::string &group, size_t adios2_step) {
+    std::vector<double> written_in = Attribute(io, "__openPMD_groups" + group).numbers;
+    return written_in.empty() || written_in[0] == static_cast<double>(adios2_step);
 }
 
 Names series_attributes(const std::string &iteration) {
@@ -88,8 +103,7 @@ std::string offset_of(const Kind &kind, const std::string &component) {
 }
 
 std::optional<Constant> constant(adios2::IO io, const std::string &path, size_t adios2_step) {
-    std::vector<double> written_in = Attribute(io, "__openPMD_groups" + path).numbers;
-    if (!written_in.empty() && written_in[0] != static_cast<double>(adios2_step)) return {};
+    if (!is_in_step(io, path, adios2_step)) return {};
     std::optional<Scalar> value = Attribute(io, path + "/value").scalar;
     if (!value) throw Mistake("The constant " + quoted(path) + " is not a number: leave it out of `take`.");
     Constant found{*value, {}};

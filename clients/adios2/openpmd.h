@@ -22,6 +22,13 @@ std::optional<int64_t> number_in(const std::string &iteration);
 
 // What comes before the name of each of the kind's components.
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind);
+std::string particles_root(adios2::IO io, const std::string &iteration); // likewise, of each species
+
+// What a kind with `particles` calls this path, if that is in one of those species. Else nothing.
+std::string in_particles(adios2::IO io, const std::string &iteration, const Kind &kind, const std::string &path);
+
+// False for a group that only an earlier step wrote.
+bool is_in_step(adios2::IO io, const std::string &group, size_t adios2_step);
 
 // The paths of the attributes that describe the whole series.
 Names series_attributes(const std::string &iteration);

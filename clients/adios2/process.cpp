@@ -22,10 +22,10 @@ template <class Work> void for_kind(const Kind &kind, int64_t step, Work work) {
     }
 }
 
-std::vector<headrace_field> fields_of(const Box &box) {
+std::vector<headrace_field> fields_of(const Fields &blocks) {
     std::vector<headrace_field> fields;
-    fields.reserve(box.fields.size());
-    for (const auto &[name, block] : box.fields) {
+    fields.reserve(blocks.size());
+    for (const auto &[name, block] : blocks) {
         headrace_field &field = fields.emplace_back();
         field.name = name.c_str();
         field.dtype = block.type.dtype;
@@ -44,7 +44,7 @@ struct Outline {
 
     Outline(const Box &stand_in, const Kind &kind) {
         std::vector<headrace_field> shared;
-        for (const headrace_field &field : fields_of(stand_in)) {
+        for (const headrace_field &field : fields_of(stand_in.fields)) {
             if (kind.shares_field(field.name)) shared.push_back(field);
             else if (field.ndim && (fields.empty() || field.name == kind.match)) fields.push_back(field);
         }
@@ -56,8 +56,10 @@ struct Outline {
 };
 
 bool is_late(const Box &box) {
-    return box.stand_in ||
-           std::any_of(box.fields.begin(), box.fields.end(), [](auto &field) { return field.second.is_late; });
+    auto has_late = [](const Fields &fields) {
+        return std::any_of(fields.begin(), fields.end(), [](auto &field) { return field.second.is_late; });
+    };
+    return box.stand_in || has_late(box.fields) || has_late(box.particles);
 }
 
 int64_t longest_span(const Settings &settings) {
@@ -233,9 +235,12 @@ void Process::put(const Frame &frame, int64_t step) {
         for (const Box &box : boxes[at]) {
             const Outline *outline =
                 box.stand_in ? &outlines.try_emplace(box.stand_in, *box.stand_in, kind).first->second : nullptr;
-            std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
+            std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box.fields);
+            int64_t bytes = outline ? outline->bytes : 0;
+            for (const headrace_field &field : fields_of(box.particles)) fields.push_back(field);
+            for (const auto &entry : box.particles) bytes += outline ? entry.second.bytes() : 0;
             lap();
-            hr_note_gathering(out, {spent_s, excused_s, is_late(box), box.identity, outline ? outline->bytes : 0,
+            hr_note_gathering(out, {spent_s, excused_s, is_late(box), box.identity, bytes,
                                     std::min(1 - odds, late / static_cast<double>(boxes[at].size())), box.is_none});
             for_kind(kind, step, [&] {
                 check(headrace_put_part(out, step, kind.name.c_str(), box.is_first ? 0 : HEADRACE_NO_PART,

@@ -98,6 +98,8 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
     if (word == "take") kind.take = given.names();
     else if (word == "scalars") kind.scalars = given.names();
     else if (word == "shared") kind.shared = given.names();
+    else if (word == "particles") kind.particles = given.names();
+    else if (word == "skips_empty") kind.skips_empty = given.one(given.flags());
     else if (word == "weight") kind.weight = given.name();
     else if (word == "max_weight") kind.max_weight = given.one(given.numbers(1));
     else if (word == "species") kind.species = given.name();
@@ -121,8 +123,33 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
         throw Mistake(
             "Correct the parameter " + given.key +
             ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, local, tile, axes, "
-            "domain, coarsen, halo, ghosts, periodic, edge, bunch, target_after, targets, match, shared, weight "
-            "or max_weight.");
+            "domain, coarsen, halo, ghosts, periodic, edge, bunch, target_after, targets, match, shared, "
+            "particles, skips_empty, weight or max_weight.");
+}
+
+void complete_particles(Kind &kind, const std::string &start) {
+    if (kind.skips_empty && kind.particles.empty()) throw Mistake("Give " + start + "skips_empty only with `particles`.");
+    if (kind.particles.empty()) return;
+    if (kind.local || kind.bunch || !kind.species.empty())
+        throw Mistake("Give " + start + "particles only to a mesh of global arrays: leave out `local`, `bunch` and " +
+                      "`species`.");
+    std::set<std::string> named;
+    for (const std::string &entry : kind.particles) {
+        std::string species = record_of(entry);
+        if (species.empty() || entry.back() == '/' || !named.insert(species).second)
+            throw Mistake("Name each species once in " + start + "particles: as `electrons` for openPMD, and " +
+                          "otherwise with the array of its cells, as `e/cell`.");
+        kind.cells_fields += (kind.cells_fields.empty() ? "" : ",") + kind.renamed(kind.cells_of(species));
+    }
+    auto is_species = [&](const std::string &name) { return !kind.species_of(name).empty(); };
+    if (!kind.take.empty() && std::all_of(kind.take.begin(), kind.take.end(), is_species))
+        throw Mistake("Name a mesh in " + start + "take, for the `particles` to lie in.");
+    if (std::any_of(kind.shared.begin(), kind.shared.end(), is_species))
+        throw Mistake("Name no array of a species in " + start + "shared.");
+    for (const auto &[name, renamed] : kind.rename)
+        if (kind.species_of(name) != kind.species_of(renamed))
+            throw Mistake("Keep a species' name before its own fields, and no others: " + start + "rename makes " +
+                          quoted(name) + " into " + quoted(renamed) + ".");
 }
 
 // The C client checks the rest, when the kind is declared.
@@ -157,6 +184,7 @@ void complete(Kind &kind) {
         if (!std::count(kind.scalars.begin(), kind.scalars.end(), kind.weight)) kind.scalars.push_back(kind.weight);
         kind.rename[kind.weight] = "weight";
     }
+    complete_particles(kind, start);
     for (const std::string &name : kind.shared) {
         if (!kind.take.empty()) kind.take.push_back(name);
         kind.shared_fields += (kind.shared_fields.empty() ? "" : ",") + kind.renamed(name);
@@ -171,14 +199,34 @@ bool is_under(const std::string &array, const std::string &wanted) {
 }
 
 bool Kind::takes(const std::string &array) const {
-    return take.empty() ||
-           std::any_of(take.begin(), take.end(), [&](const auto &wanted) { return is_under(array, wanted); });
+    const std::string own = species_of(array);
+    bool is_openpmd = std::count(particles.begin(), particles.end(), own);
+    if (is_openpmd && is_under(array, own + "/particlePatches")) return false;
+    if (std::any_of(take.begin(), take.end(), [&](const auto &wanted) { return is_under(array, wanted); }))
+        return true;
+    if (own.empty()) return take.empty();
+    if (is_openpmd ? is_under(array, own + "/position") || is_under(array, own + "/positionOffset")
+                   : array == cells_of(own))
+        return true;
+    return std::none_of(take.begin(), take.end(), [&](const auto &wanted) { return species_of(wanted) == own; });
+}
+
+std::string Kind::species_of(const std::string &array) const {
+    for (const std::string &entry : particles)
+        if (record_of(entry) == record_of(array)) return record_of(entry);
+    return "";
+}
+
+std::string Kind::cells_of(const std::string &its_species) const {
+    for (const std::string &entry : particles)
+        if (starts_with(entry, its_species + "/")) return entry;
+    return its_species + "/cell";
 }
 
 bool Kind::shares(const std::string &array) const { return std::count(shared.begin(), shared.end(), array); }
 
 bool Kind::shares_field(const std::string &field) const {
-    return std::any_of(shared.begin(), shared.end(), [&](const auto &name) { return renamed(name) == field; });
+    return std::any_of(shared.begin(), shared.end(), [&](const auto &array) { return renamed(array) == field; });
 }
 
 std::string Kind::renamed(const std::string &field) const {

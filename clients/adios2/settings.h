@@ -22,14 +22,21 @@ struct Kind {
     std::string shared_fields; // their names after renaming, as the C client takes them
     std::string weight;       // the scalar that says what a box weighs
     int64_t max_weight = 0;
+    // Species that each tile carries: openPMD's by their names, and any other by the array of its cells, as "e/cell".
+    Names particles;
+    std::string cells_fields; // as the C client takes them
+    bool skips_empty = false; // the user's word that a rank with no Put of a species has no particles
 
     auto cut() const {
         return std::tie(tile, axes, halo, ghosts, periodic, repeats_edge, bunch, target_after, targets, match,
-                        has_domain, domain, coarsen, shared_fields, max_weight);
+                        has_domain, domain, coarsen, shared_fields, max_weight, cells_fields);
     }
 
     // `E` takes `E` itself, and `E/x`, `E/y` and so on. With no `take`, every array is taken.
+    // Of a species in `particles` it is what `take` names and where they are, or all if `take` names nothing.
     bool takes(const std::string &array) const;
+    std::string species_of(const std::string &array) const; // of `particles`, or nothing
+    std::string cells_of(const std::string &its_species) const;
     bool shares(const std::string &array) const;
     bool shares_field(const std::string &field) const; // by its name after renaming
     std::string renamed(const std::string &field) const;

@@ -4,6 +4,7 @@
 //
 //   end (the step, and answer), integer NAME VALUE, real NAME VALUE
 //   series (say that this is openPMD), attribute PATH INTEGER, time PATH REAL (an attribute too)
+//   reals PATH LENGTH VALUES, texts PATH LENGTH VALUES (attributes), define NAME TYPE and dimensions as for put
 //   put NAME TYPE, then the shape, start and count, each after its length; and after one space, the values' bytes
 #include <adios2.h>
 #include <complex>
@@ -17,12 +18,13 @@ static adios2::Dims read_dims() {
     return dims;
 }
 
-template <class T> void put(adios2::IO io, adios2::Engine engine, const std::string &name) {
+template <class T> void put(adios2::IO io, adios2::Engine engine, const std::string &name) { // or only defines it
     adios2::Dims shape = read_dims(), start = read_dims(), count = read_dims();
     auto variable = io.InquireVariable<T>(name);
     if (!variable) variable = io.DefineVariable<T>(name, shape, start, count);
     if (!shape.empty()) variable.SetShape(shape);
     variable.SetSelection({start, count});
+    if (!engine) return;
     std::vector<T> values(variable.SelectionSize() + 1);
     std::cin.ignore().read(reinterpret_cast<char *>(values.data()), (values.size() - 1) * sizeof(T));
     engine.Put(variable, values.data(), adios2::Mode::Sync);
@@ -39,6 +41,14 @@ template <class T> void define(adios2::IO io, const std::string &path) {
     T value;
     std::cin >> value;
     io.DefineAttribute<T>(path, value, "", "/", true);
+}
+
+template <class T> void define_list(adios2::IO io, const std::string &path) {
+    size_t length;
+    std::cin >> length;
+    std::vector<T> values(length);
+    for (T &value : values) std::cin >> value;
+    io.DefineAttribute<T>(path, values.data(), length, "", "/", true);
 }
 
 int main(int, char **argv) {
@@ -59,13 +69,17 @@ int main(int, char **argv) {
         if (call == "time") define<double>(io, name);
         if (call == "integer") put_value<int64_t>(io, engine, name);
         if (call == "real") put_value<double>(io, engine, name);
-        if (call != "put") continue;
+        if (call == "reals") define_list<double>(io, name);
+        if (call == "texts") define_list<std::string>(io, name);
+        if (call != "put" && call != "define") continue;
+        adios2::Engine to = call == "put" ? engine : adios2::Engine();
         std::cin >> type;
-        if (type == "f4") put<float>(io, engine, name);
-        if (type == "f8") put<double>(io, engine, name);
-        if (type == "c8") put<std::complex<float>>(io, engine, name);
-        if (type == "i8") put<int64_t>(io, engine, name);
-        if (type == "u1") put<uint8_t>(io, engine, name);
+        if (type == "f4") put<float>(io, to, name);
+        if (type == "f8") put<double>(io, to, name);
+        if (type == "c8") put<std::complex<float>>(io, to, name);
+        if (type == "i8") put<int64_t>(io, to, name);
+        if (type == "i4") put<int32_t>(io, to, name);
+        if (type == "u1") put<uint8_t>(io, to, name);
     }
     engine.Close();
 }

@@ -43,3 +43,58 @@ def test_its_fields_arrive_whole(tmp_path, changed):
         }
         assert pairs[18, 0, 0]["E/x"].shape == (96, 64) and (pairs[18, 0, 0]["E/x"] != 0).mean() > 0.5
         rig.expect("fields", pairs)
+
+
+def electrons(series, step):
+    """By their ids. The cells are counted here from the positions, along the mesh's axes."""
+    iteration = series.iterations[step]
+    species, mesh = iteration.particles["electrons"], iteration.meshes["rho"]
+    fields = {
+        f"{record}/{axis}": species[record][axis][:] for record in ("position", "momentum") for axis in "xz"
+    }
+    fields |= {"momentum/y": species["momentum"]["y"][:]} | {
+        name: species[name][:] for name in ("id", "mass")
+    }
+    series.flush()
+    positions = np.stack([fields[f"position/{axis}"] for axis in mesh.axis_labels], 1)
+    fields["cell"] = ((positions - mesh.grid_global_offset) // mesh.grid_spacing).astype("i8")
+    return {name: values[np.argsort(fields["id"])] for name, values in fields.items()}
+
+
+@pytest.mark.skipif(not COMMAND, reason="HEADRACE_TEST_WARPX is not set")
+@pytest.mark.parametrize("changed", ["", f"{TWO_BOXES} live.openpmd_encoding=v"])
+def test_its_tiles_have_their_particles(tmp_path, changed):
+    """WarpX rounds its momenta anew for each output, so a second run writes the same output to HDF5."""
+    kind, tile = "live.adios2_engine.parameters.kinds.fields", (40, 24)
+    options = [*changed.split(), "live.write_species=1", f"{kind}.tile=40,24"]
+    options += [
+        f"{kind}.particles=electrons",
+        f"{kind}.take=rho,electrons/momentum,electrons/id,electrons/mass",
+    ]
+    with Rig(tmp_path) as rig:
+        running = rig.launch(settings={"simulation": {"ranks": RANKS}})
+        env = os.environ | {"HEADRACE_RUN": str(rig.directory), "HEADRACE_NODE": "feeder-0"}
+        env |= {"HEADRACE_START": "1", "OPENPMD_ADIOS2_PRETEND_ENGINE": "sst"}
+        command = [*shlex.split(COMMAND), Path(__file__).with_name("warpx.inputs"), *options]
+        run(*command, env=env | {"OMP_NUM_THREADS": "1"}, cwd=tmp_path)
+        assert rig.finish(running).totals()["dropped"] == {"no_target": 9}
+        as_file = ["live.openpmd_backend=h5", "live.openpmd_encoding=f", "live.file_prefix=diags/again"]
+        run(*command, *as_file, env=os.environ | {"OMP_NUM_THREADS": "1"}, cwd=tmp_path)
+        series = openpmd_api.Series(str(tmp_path / "diags/again/openpmd_%T.h5"), openpmd_api.Access.read_only)
+        samples, rows = rig.samples("fields"), 0
+        assert len(samples) == 90
+        for sample in samples:
+            for prefix, step in (("", sample.step), ("target/", sample.step + 2)):
+                due, cells = (
+                    electrons(series, step),
+                    tuple(map(slice, sample.position, np.add(sample.position, tile))),
+                )
+                assert np.array_equal(sample.fields[f"{prefix}rho"], written(series, step, "")["rho"][cells])
+                is_in = ((due["cell"] >= sample.position) & (due["cell"] - sample.position < tile)).all(1)
+                order = np.argsort(sample.fields[f"{prefix}electrons/id"])
+                rows += len(order)
+                for name, values in due.items():
+                    assert np.array_equal(sample.fields[f"{prefix}electrons/{name}"][order], values[is_in]), (
+                        name
+                    )
+        assert rows > 20 * 12_288
