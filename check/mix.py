@@ -19,7 +19,8 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0, "fields": [], "rich": False, "long_fault": "", "overflows": False,
+    "team": 0, "attached": 0, "fields": [], "rich": False, "by_id": False,
+    "long_fault": "", "overflows": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -171,6 +172,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "fields": _fields(seed),
         "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
+        "by_id": seed % 2 == 0,  # if `rich`, the particles in tiles that span ranks are matched by id
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "long_fault": (long_fault := "" if mix["calm"] else LONG_FAULTS[seed % len(LONG_FAULTS)]),

@@ -123,11 +123,16 @@ def field(kind: str, history: int, step: int, xs: Array, ys: Array) -> Array:
     return u.astype(np.float32) if "coarsen" in spanning.RULES[kind] else u
 
 
-def uncut(salt: int, step: int, xs: Array, ys: Array) -> dict[str, Array]:
+def uncut(salt: int, step: int, xs: Array, ys: Array, has_ids: bool = False) -> dict[str, Array]:
     """The shared array, and the particles in these cells of the domain. A cell has none, one or two."""
     cells = np.stack(np.meshgrid(xs, ys, indexing="ij"), -1).reshape(-1, 2)
     cells = cells.repeat((noise(salt, step, *cells.T, 5) % 8 - 5).clip(0), 0)
-    return {"p": noise(salt, step, np.arange(3), 4), "e/cell": cells, "e/v": noise(salt, step, *cells.T, 6)}
+    fields = {"p": noise(salt, step, np.arange(3), 4), "e/cell": cells, "e/v": noise(salt, step, *cells.T, 6)}
+    if has_ids:  # one that is still there at the next target has moved down by a cell
+        is_second = np.append(False, (cells[1:] == cells[:-1]).all(1))[: len(cells)]
+        height, width = spanning.DOMAIN
+        fields["e/id"] = 2 * ((cells[:, 0] - step // AFTER) % height * width + cells[:, 1]) + is_second
+    return fields
 
 
 def weights(step: int, height: int, width: int) -> Array:
@@ -145,7 +150,7 @@ def target_steps(step: int, targets: int | None) -> list[int]:
 
 
 def verify(
-    kind: str, samples: Any, targets: int | None, kb: int, is_rich: bool = False
+    kind: str, samples: Any, targets: int | None, kb: int, is_rich: bool = False, by_id: bool = False
 ) -> Iterator[tuple[str, str]]:
     """Yields a promise and a sentence for whatever in a batch's samples of one kind is not what was put."""
     fields = {name: samples[name] for name in samples.names}
@@ -180,7 +185,11 @@ def verify(
                 if kind == "mesh"
                 else _ghosted(salt, step, index)
             )
-        if is_rich and "particles" in RICH.get(kind, ()):
+        if is_rich and by_id and kind == "field":
+            due |= _found_again(salt, step, due["position"], targets)
+            order = np.argsort(got["e/id"])
+            got |= {name: each[order] for name, each in got.items() if name.startswith(("e/", "target/e/"))}
+        elif is_rich and "particles" in RICH.get(kind, ()):
             due |= _uncut(salt, step, due["position"], targets)
             _sort_particles(got)
         due["at"] = np.array(step / 2)
@@ -229,6 +238,24 @@ def _uncut(salt: int, step: int, corner: Array, targets: int | None) -> dict[str
     due["target/p"] = _window([each["p"] for each in later], targets)
     due |= {f"target/{name}": np.concatenate([each[name] for each in later]) for name in ("e/cell", "e/v")}
     return due | ({"target/e/@counts": np.array([len(each["e/v"]) for each in later])} if targets else {})
+
+
+def _found_again(salt: int, step: int, corner: Array, targets: int | None) -> dict[str, Array]:
+    """By id. A particle has a target if it is then in the tile or its halo."""
+    xs, ys = corner[:, None] + np.arange(TILE)
+    own = uncut(salt, step, xs, ys, has_ids=True)
+    order, names = np.argsort(own["e/id"]), ("e/cell", "e/v", "e/id")
+    due = own | {name: own[name][order] for name in names}
+    (xs, ys), by_target = map(np.unique, spanning.places("field", tuple(corner))), []
+    for at in target_steps(step, targets):
+        later = uncut(salt, at, xs, ys, has_ids=True)
+        row_of = {each: row for row, each in enumerate(later["e/id"].tolist())}
+        rows = np.array([row_of.get(each, -1) for each in due["e/id"].tolist()], int)
+        found = {f"target/{name}": np.insert(later[name], len(row_of), 0, 0)[rows] for name in names}
+        by_target.append(found | {"e/@matched": rows >= 0, "target/p": later["p"]})
+    for name in by_target[0]:
+        due[name] = _window([each[name] for each in by_target], targets, int(name != "target/p"))
+    return due
 
 
 def _sort_particles(got: dict[str, Array]) -> None:

@@ -57,6 +57,8 @@ class Rank:
         self.odd_steps: Counter[str] = Counter()  # that are still to have a put of that kind
         self.ghosts_at: tuple[int, int] | None = None  # the origin that was last declared
         self.rich = data.RICH if self.mix["rich"] else {}
+        if self.rich and self.mix["by_id"]:
+            self.rich = self.rich | {"field": data.WITH_PARTICLES | {"match": "id"}}
         self.attempt = 0  # how often it has gone back
         self.furthest = job["step"]  # of the steps that it has begun
         self.board = spanning.Board(Path(job["root"])) if self.mix["fields"] else None
@@ -124,6 +126,7 @@ class Rank:
                 self.step,
                 rows,
                 np.arange(box[2] if box else spanning.DOMAIN[1]),
+                "match" in self.rich[kind],
             )
             if not self.timed(self.out.wants, self.step, kind):  # a trainer would see that these are stale
                 fields |= {name: np.zeros_like(u) for name, u in fields.items() if isinstance(u, np.ndarray)}

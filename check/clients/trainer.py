@@ -109,7 +109,7 @@ class Training:
         for kind, s in batch.kinds.items():
             if len(s):
                 for promise, what in data.verify(
-                    kind, s, self.mix["targets"], self.mix["pad_kb"], self.mix["rich"]
+                    kind, s, self.mix["targets"], self.mix["pad_kb"], self.mix["rich"], self.mix["by_id"]
                 ):
                     self.wrong(promise, what)
                 found += _rows(kind, s, s.fresh, s["salt"], s.member, s.chance)

@@ -95,7 +95,9 @@ Block positions(int64_t first, int64_t rows, Blocks &blocks) {
     return block;
 }
 
-bool is_matched_by_id(const Kind &kind) { return !kind.match.empty() && kind.match != HEADRACE_BY_ROW; }
+bool is_matched_by_id(const Kind &kind) {
+    return !kind.match.empty() && kind.match != HEADRACE_BY_ROW && kind.particles.empty();
+}
 
 // A local block is known only by its place among the Puts. If their number changes, any may have moved up, so
 // none is its former self. Rows that are matched by id cannot be mistaken for each other even then.

@@ -1,4 +1,4 @@
-"""Tiles that carry their particles: the cases of tests/puts, from plain ADIOS2 and as openPMD lays them out."""
+"""Tiles that carry their particles: the cases of tests/puts, from plain ADIOS2 and in openPMD's layout."""
 
 import os
 import subprocess
@@ -23,7 +23,7 @@ LABELS, SEAM = ("z", "x"), 8  # each rank's box is two blocks, which meet at tha
 
 @dataclass
 class Program:
-    """What a rank says to boxes.cpp. Its particles are in three blocks that have nothing to do with the mesh's."""
+    """What a rank says to boxes.cpp. Its three blocks of particles have nothing to do with the mesh's."""
 
     case: cases.Case
     way: str  # "global", "local" or "fortran" for plain ADIOS2, or "openpmd"
@@ -53,6 +53,7 @@ class Program:
         lines, first = [f"integer cycle {step}".encode()], put.get("origin", (0, 0))[0]
         ghosts = self.changed.get("ghosts", 0)
         fields = {"v": put["e/v"], "cell": put["e/cell"][:, :: -1 if self.way == "fortran" else 1]}
+        fields |= {"id": put["e/id"]} if self.case["match"] else {}
         if is_openpmd:
             lines = [line.encode() for line in self.attributes(meshes, species, ghosts)]
             at = (CORNER + (fields.pop("cell") + self.within) * SPACING) * GRID_UNIT
@@ -83,7 +84,8 @@ class Program:
         for name, values in grid.items():
             yield f"reals {meshes}u/{name} {len(values)} {' '.join(map(str, values))}"
         for x in LABELS:
-            yield f"time {species}position/{x}/unitSI {POSITION_UNIT} time {species}positionOffset/{x}/value 2e-6"
+            yield f"time {species}position/{x}/unitSI {POSITION_UNIT}"
+            yield f"time {species}positionOffset/{x}/value 2e-6"
         yield f"time {species}mass/value 0.25"
 
 
@@ -95,10 +97,11 @@ class FromPositions(Feeders):
         super().receive(outgoing)
         for *_, sample in self.samples[had:]:
             for e in (e for e in ("e/", "target/e/") if f"{e}v" in sample):
-                at = np.stack([sample.pop(f"{e}position/{x}") for x in LABELS], 1)
-                cells = (at / GRID_UNIT - CORNER) / SPACING
-                assert np.allclose(cells, sample[f"{e}cell"] + self.within, rtol=0, atol=1e-9)
-                assert sample.pop(f"{e}mass").tolist() == [0.25] * len(at)
+                at = np.stack([sample.pop(f"{e}position/{x}") for x in LABELS], -1)
+                rows = sample.get("e/@matched", ...) if e == "target/e/" else ...
+                cells = (at[rows] / GRID_UNIT - CORNER) / SPACING
+                assert np.allclose(cells, sample[f"{e}cell"][rows] + self.within, rtol=0, atol=1e-9)
+                assert np.array_equal(sample.pop(f"{e}mass")[rows], np.full(cells.shape[:-1], 0.25))
                 sample[f"{e}cell"] = sample[f"{e}cell"].astype("i4")
 
 

@@ -62,8 +62,10 @@ def electrons(series, step):
 
 
 @pytest.mark.skipif(not COMMAND, reason="HEADRACE_TEST_WARPX is not set")
-@pytest.mark.parametrize("changed", ["", f"{TWO_BOXES} live.openpmd_encoding=v"])
-def test_its_tiles_have_their_particles(tmp_path, changed):
+@pytest.mark.parametrize(
+    ("changed", "by_id"), [("", False), (f"{TWO_BOXES} live.openpmd_encoding=v", False), ("", True)]
+)
+def test_its_tiles_have_their_particles(tmp_path, changed, by_id):
     """WarpX rounds its momenta anew for each output, so a second run writes the same output to HDF5."""
     kind, tile = "live.adios2_engine.parameters.kinds.fields", (40, 24)
     options = [*changed.split(), "live.write_species=1", f"{kind}.tile=40,24"]
@@ -71,6 +73,7 @@ def test_its_tiles_have_their_particles(tmp_path, changed):
         f"{kind}.particles=electrons",
         f"{kind}.take=rho,electrons/momentum,electrons/id,electrons/mass",
     ]
+    options += [f"{kind}.match=id", f"{kind}.halo=1", f"{kind}.periodic=true"] * by_id
     with Rig(tmp_path) as rig:
         running = rig.launch(settings={"simulation": {"ranks": RANKS}})
         env = os.environ | {"HEADRACE_RUN": str(rig.directory), "HEADRACE_NODE": "feeder-0"}
@@ -84,17 +87,19 @@ def test_its_tiles_have_their_particles(tmp_path, changed):
         samples, rows = rig.samples("fields"), 0
         assert len(samples) == 90
         for sample in samples:
+            sides = (
+                np.arange(at - by_id, at + n + by_id) for at, n in zip(sample.position, tile, strict=True)
+            )
+            cells = np.ix_(*map(np.mod, sides, (96, 64)))
             for prefix, step in (("", sample.step), ("target/", sample.step + 2)):
-                due, cells = (
-                    electrons(series, step),
-                    tuple(map(slice, sample.position, np.add(sample.position, tile))),
-                )
                 assert np.array_equal(sample.fields[f"{prefix}rho"], written(series, step, "")["rho"][cells])
-                is_in = ((due["cell"] >= sample.position) & (due["cell"] - sample.position < tile)).all(1)
-                order = np.argsort(sample.fields[f"{prefix}electrons/id"])
+                due, within = (
+                    electrons(series, step),
+                    electrons(series, sample.step if by_id else step)["cell"],
+                )
+                is_in = ((within >= sample.position) & (within - sample.position < tile)).all(1)
+                order = np.argsort(sample.fields[f"{'' if by_id else prefix}electrons/id"])
                 rows += len(order)
                 for name, values in due.items():
-                    assert np.array_equal(sample.fields[f"{prefix}electrons/{name}"][order], values[is_in]), (
-                        name
-                    )
+                    assert np.array_equal(sample.fields[f"{prefix}electrons/{name}"][order], values[is_in])
         assert rows > 20 * 12_288

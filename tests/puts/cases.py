@@ -12,6 +12,7 @@ MESH, PARTICLES, STALE = (22, 20), 300, -1
 SHARED, INSIDE = {"shared": ("p",)}, {"particles": {"e": "cell"}}
 TILES, PAIR, WINDOW = {"tile": (4, 6)}, {"target_after": 1}, {"target_after": 2, "targets": 3}
 ACROSS, WHOLE = {"domain": MESH, "tile": (4, 6)}, {"domain": MESH, "tile": MESH}
+BY_ID = INSIDE | {"match": "id"}
 HALO = {"halo": (1, 1), "periodic": (True, True)}
 
 
@@ -29,6 +30,10 @@ class Case:
     @property
     def ranks(self):
         return 3 if self["domain"] else 1
+
+    @property
+    def particle_fields(self):
+        return ("e/cell", "e/v", "e/id") if self["match"] else ("e/cell", "e/v")
 
     def later(self, step):
         count = self["targets"] or bool(self["target_after"])
@@ -68,6 +73,8 @@ CASES = {
     "particles in a window": Case(TILES | WINDOW | INSIDE),
     "particles in pairs across ranks": Case(ACROSS | PAIR | HALO | INSIDE),
     "particles in windows of whole fields": Case(WHOLE | WINDOW | INSIDE),
+    "particles found again across ranks": Case(ACROSS | PAIR | HALO | BY_ID | {"halo": (3, 5)}),
+    "particles found again in windows of whole fields": Case(WHOLE | WINDOW | BY_ID),
     "all at once": heavy(ACROSS | PAIR | SHARED | INSIDE, asks=True),
 }
 
@@ -78,7 +85,8 @@ def state(step):
     random = np.random.default_rng(step)
     cell = (random.random((PARTICLES * (step != 3), 2)) ** 4 * MESH).astype("i4")
     v = np.stack([np.arange(len(cell)), random.random(len(cell)), random.random(len(cell))], 1)
-    return {"u": random.random(MESH, "f4"), "p": random.random((2, 3)), "e/cell": cell, "e/v": v}
+    mesh = {"u": random.random(MESH, "f4"), "p": random.random((2, 3))}
+    return mesh | {"e/cell": cell, "e/v": v, "e/id": random.permutation(len(cell) + 9)[9:]}
 
 
 def weights(case, step):
@@ -102,7 +110,7 @@ def put(case, rank, step, is_stale=False):
         values["p"] = np.asfortranarray(whole["p"]) if step % 2 else whole["p"].copy()
     if case["particles"]:
         is_own = (lo <= whole["e/cell"][:, 0]) & (whole["e/cell"][:, 0] < hi)
-        values |= {name: whole[name][is_own] for name in ("e/cell", "e/v")}
+        values |= {name: whole[name][is_own] for name in case.particle_fields}
     if case.weight:
         values["weight"] = weights(case, step)
     if is_stale:
@@ -123,16 +131,32 @@ def sample(case, step, corner):
             fields = {"u": whole["u"][corner[0] :][: case["bunch"]] if case["bunch"] else whole["u"][corner]}
         if case["particles"]:
             is_in = ((whole["e/cell"] >= corner) & (whole["e/cell"] - corner < case["tile"])).all(1)
-            fields |= {name: whole[name][is_in] for name in ("e/cell", "e/v")}
+            fields |= {name: whole[name][is_in] for name in case.particle_fields}
         return fields | ({"p": whole["p"]} if case["shared"] else {})
 
     due, targets = at(step), [at(later) for later in case.later(step)]
     for name in list(due) if targets else ():
         join = np.stack if case["targets"] and not name.startswith("e/") else np.concatenate
         due[f"target/{name}"] = join([target[name] for target in targets])
-    if case["targets"] and case["particles"]:
+    if case["match"]:
+        by_target = [found_again(case, due["e/id"], later, corner) for later in case.later(step)]
+        for name in by_target[0]:
+            due[name] = (
+                np.stack([each[name] for each in by_target], 1) if case["targets"] else by_target[0][name]
+            )
+    elif case["targets"] and case["particles"]:
         due["target/e/@counts"] = np.array([len(target["e/v"]) for target in targets])
     return due
+
+
+def found_again(case, ids, step, corner):
+    """Those that are in the tile or its halo at that step."""
+    whole, halo = state(step), np.array(case["halo"] or (0, 0))
+    is_near = ((whole["e/cell"] - corner + halo) % MESH < case["tile"] + 2 * halo).all(1)
+    near = {each: row for row, each in enumerate(whole["e/id"].tolist()) if is_near[row]}
+    rows = np.array([near.get(each, -1) for each in ids.tolist()], int)
+    or_zeros = {name: np.insert(whole[name], len(is_near), 0, 0) for name in case.particle_fields}
+    return {f"target/{name}": values[rows] for name, values in or_zeros.items()} | {"e/@matched": rows >= 0}
 
 
 def all_samples(case):

@@ -36,6 +36,11 @@ class Feeders(Nodes):
 
 def in_order(sample, is_reversed):
     """A tile's particles come in no particular order."""
+    if "e/@matched" in sample:  # each target's rows follow those
+        order = np.argsort(sample["e/v"][:, 0])
+        for name in (name for name in sample if "e/" in name):
+            sample[name] = sample[name][order][..., :: -1 if is_reversed and name.endswith("cell") else 1]
+        return sample
     for prefix in (prefix for prefix in ("e/", "target/e/") if f"{prefix}v" in sample):
         v, cell = sample[f"{prefix}v"], sample[f"{prefix}cell"]
         counts = sample.get(f"{prefix}@counts", [len(v)])
@@ -51,7 +56,11 @@ def exact(sample):
 def judge(case, feeders, is_reversed=False):
     """Once all ranks have closed."""
     feeders.run(4 * feeders.patience_s)
-    assert feeders.sentences == [] and all(feeder.spanning.is_drained for feeder in feeders.feeders)
+    assert all(feeder.spanning.is_drained for feeder in feeders.feeders)
+    if case["match"] and case["tile"] != case["domain"]:  # the table's particles jump anywhere
+        assert ["widen the `halo`" in sentence for sentence in feeders.sentences] == [True, True]
+    else:
+        assert feeders.sentences == []
     seen, due = Counter(), cases.all_samples(case)
     for step, corner, chance, weight, sample in feeders.samples:
         assert exact(in_order(sample, is_reversed)) == exact(cases.sample(case, step, corner))

@@ -30,12 +30,12 @@ contains
         is_wanted = merge(1, 0, out(rank)%wants(step, "{kind}"))
     end function
 
-    subroutine put_box(rank, step, at, rows, n, u, p, weight, cell, v, position) bind(c)
+    subroutine put_box(rank, step, at, rows, n, u, p, weight, cell, v, id, position) bind(c)
         integer, value :: rank, step, at, rows, n
         real(4), intent(in) :: u(20, rows)
         real(8), intent(in) :: p(3, 2), weight{weights}, v(3, n)
         integer, intent(in) :: cell(2, n)
-        integer(8), intent(in) :: position(1, rows)
+        integer(8), intent(in) :: id(n), position(1, rows)
         call out(rank)%put(step, "u", u {fields}, &
             kind="{kind}", empty=(n == 0 .or. rows == 0) {origin})
     end subroutine
@@ -46,18 +46,18 @@ contains
     end subroutine
 end module
 """
-NAMES = {"p": "p", "weight": "weight", "e/cell": "cell", "e/v": "v", "@position": "position"}
+NAMES = {"p": "p", "weight": "weight", "e/cell": "cell", "e/v": "v", "e/id": "id", "@position": "position"}
 
 
 def as_fortran(rule, value):
-    if rule in ("shared", "particles"):
-        return '"p"' if rule == "shared" else '"e/cell"'
+    if text := {"shared": "p", "particles": "e/cell", "match": "id"}.get(rule):
+        return f'"{text}"'
     words = [f".{str(each).lower()}." if each is True else str(each) for each in np.ravel(value).tolist()]
     return f"[{', '.join(words[::-1])}]" if np.ndim(value) else words[0]
 
 
 def compiled(case, clients, directory):
-    has = case["shared"], case.weight, case["particles"], case["particles"], not case.declared
+    has = case["shared"], case.weight, case["particles"], case["particles"], case["match"], not case.declared
     shape = ", ".join(str(len(each)) for each in case.corners[::-1])
     source = FORTRAN.format(
         kind=KIND,

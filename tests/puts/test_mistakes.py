@@ -8,7 +8,7 @@ import pytest
 from headrace import Producer
 from headrace.core.stored.records import Phase
 from tests.clients.native import NativeProducer
-from tests.puts.cases import ACROSS, INSIDE, KIND, MESH, PAIR, SHARED, STALE, TILES, WHOLE, WINDOW
+from tests.puts.cases import ACROSS, BY_ID, INSIDE, KIND, MESH, PAIR, SHARED, STALE, TILES, WHOLE, WINDOW
 from tests.puts.play import Feeders
 from tests.spanning.others import at_once, make_run, with_ring
 
@@ -19,6 +19,12 @@ WRONG_DECLARATIONS = [
     (INSIDE, "Give `particles` only with a `tile`"),
     ({"bunch": 4} | INSIDE, "Give `particles` only with a `tile`"),
     (TILES | {"particles": {"e": ""}}, "Name each species once"),
+    (TILES | PAIR | BY_ID, "unless that has a `domain` and `particles`"),
+    (WHOLE | PAIR | {"match": "id"}, "unless that has a `domain` and `particles`"),
+    (
+        ACROSS | PAIR | BY_ID | {"halo": (1, 0), "periodic": (True, True)},
+        "as many cells as a particle can move",
+    ),
     (TILES | {"max_weight": 48}, "power of two"),
     (TILES | {"max_weight": 2048}, "power of two"),
 ]
@@ -37,6 +43,9 @@ WRONG_PUTS = [
     (TILES | INSIDE, {"u": U, "e": {"cell": CELL.T}}, "Put `e/cell` with 2 integers"),
     (TILES | INSIDE, {"u": U, "e": {"cell": CELL, "v": V[:2]}}, "a row for each particle"),
     (TILES | INSIDE, {"u": U[:0], "e": {"cell": CELL}}, "this one is empty"),
+    (WHOLE | PAIR | BY_ID, {"u": U, "e": {"cell": CELL}}, "Put a field 'e/id' with one integer"),
+    (WHOLE | PAIR | BY_ID, {"u": U, "e": {"cell": CELL, "id": V}}, "Put a field 'e/id' with one integer"),
+    (TILES | INSIDE, {"u": U, "e": {"cell": CELL, "@matched": V}}, "Rename the field"),
 ]
 
 

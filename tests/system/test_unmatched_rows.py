@@ -3,6 +3,7 @@
 import lightning as L
 import numpy as np
 import pytest
+import torch
 from lightning.pytorch.utilities import rank_zero_only
 from torch import nn, optim
 
@@ -80,3 +81,44 @@ def test_targets_need_their_mask_in_every_kind_of_loop(tmp_path, monkeypatch):
         plain(options, lambda batch: (batch["x"], batch["x"]))  # it reads no target
         with pytest.raises(HeadraceError, match="@matched"):
             plain(options | {"evaluate": lambda batch: unmasked(batch)[1].mean()}, masked, steps=1000)
+
+
+def test_particles_that_change_rank_are_found_in_a_tile_and_reported_in_a_bunch(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_START", "1")
+    run, settings = tmp_path / "run", {"simulation": {"ranks": 2}, "run": {"lost_after_s": 120.0}}
+    ids, rules = np.arange(64), {"target_after": 1, "match": "id"}
+    with headrace.LocalRun(run, settings=settings) as running:
+        outs = [headrace.Producer(run, rank=rank, node="feeder-0") for rank in range(2)]
+        for rank, out in enumerate(outs):
+            out.declare("bunches", bunch=16, **rules)
+            out.declare(
+                "tiles", domain=(8,), tile=(2,), halo=3, periodic=True, particles={"e": "cell"}, **rules
+            )
+            for step in range(3):
+                cell = (ids + 3 * step * (ids % 2)) % 8  # the odd ones are fast
+                own = ids[(cell // 4 == rank) & ((ids > 0) | (step == 0))]  # and the first is absorbed
+                out.put(step, "bunches", id=own)
+                out.put(
+                    step, "tiles", origin=(4 * rank,), u=np.zeros(4), e={"id": own, "cell": cell[own, None]}
+                )
+        for out in outs:
+            out.close()
+        model, moves = nn.Linear(1, 1), []
+        trainer = headrace.Trainer(model, optim.SGD(model.parameters(), 1e-3), run=run, node="stager-0")
+        for batch in trainer.batches(4):
+            if tiles := batch.kinds.get("tiles"):
+                moved = (tiles["target/e/cell"].values - tiles["e/cell"].values)[:, 0] % 8
+                own = tiles["e/id"].values
+                if 0 in own:
+                    with pytest.raises(HeadraceError, match='"e/@matched"'):
+                        batch._require_mask()
+                is_found = tiles["e/@matched"].values
+                assert is_found.tolist() == (own > 0).tolist()
+                moves += zip(own[is_found].tolist(), moved[is_found].tolist(), strict=True)
+            (loss := model(torch.ones(1)).sum()).backward()
+            trainer.step(loss)
+        assert set(moves) == {(each, 3 * (each % 2)) for each in range(1, 64)}
+        running.wait()
+    said = headrace.status(run)["box_errors"]
+    assert sorted("as `particles` of a `domain`" in each for each in said) == [False, True]
+    assert "particles without targets" in headrace.overview(run)["verdict"]["sentence"]

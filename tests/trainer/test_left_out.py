@@ -11,7 +11,7 @@ from headrace.trainer.loop.left_out import transformed
 class Square:
     """A batch whose every axis is as long as the one over its samples."""
 
-    _has_unmatched = False
+    _masks = ()
 
     def __init__(self):
         self._fields, self.kinds = {"x": torch.arange(64.0).view(4, 4, 4)}, {"default": self}

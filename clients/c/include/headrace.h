@@ -102,7 +102,7 @@ typedef struct {
     int64_t bunch;                       /* instead of tiles: rows in a sample */
     int64_t target_after;                /* pair each step with the one this much later */
     const char *attributes;              /* a JSON object that stays with the kind, such as units */
-    const char *match;                   /* for pairs without tiles: the field of ids, or HEADRACE_BY_ROW */
+    const char *match;                   /* for pairs of particles: the field of ids, or HEADRACE_BY_ROW */
     const int64_t *axes; /* which `mesh_axes` axes are the mesh's, with -1 for the last; NULL for the first */
     int64_t targets;                     /* a window instead of a pair: this many, `target_after` apart */
     int64_t edge;                        /* HEADRACE_REPEAT, or else a halo needs `ghosts` or `periodic` */

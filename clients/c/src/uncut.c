@@ -79,6 +79,17 @@ static headrace_status check_shared(Fields *fields, const headrace_declaration *
                    MAX_SHARED_BYTES);
 }
 
+/* `species` is an entry of `particles`. */
+static headrace_status check_ids(const Field *field, int count, const char *species, const char *match) {
+    size_t start = strcspn(species, "/") + 1;
+    for (; count--; field++)
+        if (!strncmp(field->given.name, species, start) && !strcmp(field->given.name + start, match) &&
+            field->given.ndim == 1 && strchr("iu", field->given.dtype[1]))
+            return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT, "Put a field '%.*s%s' with one integer a row, since `match` names it.",
+                   (int)start, species, match);
+}
+
 headrace_status hr_check_particles(Fields *fields, const headrace_declaration *declared) {
     Field *first = fields->list + fields->count;
     for (const char *name = declared->particles; name; name = next_name(name)) {
@@ -88,6 +99,7 @@ headrace_status hr_check_particles(Fields *fields, const headrace_declaration *d
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Put `%.*s` with %ld integers for each particle: its cell along each axis of the tile.",
                            length_of(name), name, declared->mesh_axes);
+        if (declared->match) TRY(check_ids(first, fields->particle_count, name, declared->match));
     }
     for (Field *field = first; field < fields->scalars; field++) {
         const headrace_field *given = &field->given;

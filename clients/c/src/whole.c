@@ -45,9 +45,11 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
         (declared->targets && !declared->target_after))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `targets` from 1 to %d, and only with `target_after`.",
                        HEADRACE_MAX_TARGETS);
-    if (declared->match && (declared->mesh_axes || !declared->target_after))
-        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `match` only with `target_after`, and with no `tile`.");
-    if (declared->target_after && !declared->mesh_axes &&
+    if (declared->match && (!declared->target_after ||
+                            (declared->mesh_axes && !(hr_has_domain(declared) && declared->particles))))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `match` only with `target_after`, and with no `tile` unless that "
+                                              "has a `domain` and `particles`.");
+    if (declared->target_after && (!declared->mesh_axes || declared->match) &&
         !(declared->match && hr_is_plain_name(declared->match)))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Say how rows are paired: give `match` the name of an integer field of ids, or '%s' if "
@@ -76,6 +78,11 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
         declared->max_weight & (declared->max_weight - 1))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `max_weight` as a power of two, from 1 to %d.", MAX_WEIGHT);
     TRY(hr_check_uncut_names(declared));
+    for (int axis = 0; axis < declared->mesh_axes && declared->match; axis++)
+        if (declared->tile[axis] < declared->domain[axis] && !declared->halo[axis])
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Give a `halo` of as many cells as a particle can move until its last target: `match` "
+                           "looks for it in its tile and that halo.");
     for (int axis = 0; axis < declared->mesh_axes && !declared->edge; axis++)
         if (declared->halo[axis] > declared->ghosts[axis] && !declared->periodic[axis])
             return hr_fail(HEADRACE_BAD_ARGUMENT,
@@ -134,7 +141,7 @@ static headrace_status move_axes(Field *field, const headrace_declaration *decla
 }
 
 static headrace_status check_name(const char *name, const headrace_declaration *declared) {
-    if (!strcmp(name, "@position") || !strcmp(name, "@matched") || (declared->particles && strstr(name, "/@counts")) ||
+    if (!strcmp(name, "@position") || !strcmp(name, "@matched") || (declared->particles && (strstr(name, "/@counts") || strstr(name, "/@matched"))) ||
         (declared->target_after && !strncmp(name, "target/", strlen("target/"))))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Rename the field `%s`: the cutting adds fields with such names.", name);
@@ -313,5 +320,5 @@ void hr_copy_placing(Writer *writer, const Fields *fields, const headrace_declar
 }
 
 bool hr_is_matched_by_id(const headrace_declaration *declared) {
-    return declared->match && strcmp(declared->match, HEADRACE_BY_ROW);
+    return declared->match && !declared->mesh_axes && strcmp(declared->match, HEADRACE_BY_ROW);
 }

@@ -244,7 +244,11 @@ class PutAssembly:
         # By origin, so that the order does not depend on which lender answered first.
         for step, _, number, source in sorted(self._particles, key=lambda each: each[1][1:]):
             sources[step][number].append(source)
-        return ParticleCutter(recipe, mesh, list(sources.values()))
+        return ParticleCutter(recipe, mesh, list(sources.values()), self._tell_of_unmatched)
+
+    def _tell_of_unmatched(self, unmatched: int, rows: int) -> None:
+        if self._cut.tile != self._cut.domain:  # or else they were looked for everywhere
+            self.held.tell_of_unmatched(unmatched, rows, "in their tile or its halo", "widen the `halo`")
 
     def forget_pieces(self) -> None:
         self._boxes, self._patches, self._missing, self._signatures, self._have = {}, {}, {}, {}, set()

@@ -6,7 +6,7 @@ Large samples go to slabs.py instead.
 """
 
 import math
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
@@ -106,10 +106,14 @@ class Cutter:
         own: Arrays,
         targets: Sequence[Arrays],
         populations: Sequence[Population],
+        on_unmatched: Callable[[int, int], None] = lambda *_: None,
     ) -> None:
-        """If rows are matched by id, each target has a population for its rows, and gives only scalars."""
+        """If rows are matched by id, each target has a population for its rows, and gives only scalars.
+
+        `on_unmatched` is told how many of the put's rows lack a target, and out of how many.
+        """
         self._cut, self._permutation, self._own, self._targets = cut, permutation, own, targets
-        self._populations = populations
+        self._populations, self._on_unmatched = populations, on_unmatched
         self._later_rows: list[Array] = []  # for each target that is matched by id
         leading = cut.padded_tile or (cut.bunch or 1,)
         shapes = [((*leading, *array.shape[cut.axes :]), array.itemsize) for array, _ in own.fields]
@@ -189,7 +193,9 @@ class Cutter:
         own, bunch = self._own, self._cut.bunch or 1
         for population in self._populations[len(self._later_rows) :]:
             assert own.ids is not None
-            self._later_rows.append((yield from population.rows_of(own.ids)))
+            self._later_rows.append(found := (yield from population.rows_of(own.ids)))
+            if unmatched := int(np.count_nonzero(found == NO_ROW)):
+                self._on_unmatched(unmatched, len(found))
         if self._by_slabs:
             return [[rows[at : at + bunch] for at in (indices * bunch).tolist()] for rows in self._later_rows]
         return [[_bunches(rows, bunch, indices)] for rows in self._later_rows]

@@ -15,6 +15,7 @@ from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
 from headrace.feeder.particles import MeshCutter, ParticleCutter, StrayParticle
 from headrace.feeder.weights import WeightedOrder
+from headrace.ring.declaration import MATCHED, NOT_FOUND_AGAIN
 from headrace.ring.layout import ChunkEntry, PutEntry
 from headrace.ring.reader import RingReader
 
@@ -166,6 +167,15 @@ class HeldPut:
             count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
         chunk.pins += 1
         return OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight)
+
+    def tell_of_unmatched(self, unmatched: int, rows: int, where: str, fix: str) -> None:
+        """The ledger counts samples, and calls these used. So only this shows that some rows are not."""
+        put = self.put
+        self._event_buffer.note_misfit(
+            f"{put.kind}/{MATCHED}",
+            f"At step {put.step} of rank {put.rank}, {unmatched:,} of {rows:,} {NOT_FOUND_AGAIN} {where} "
+            f"(kind {put.kind!r}): unless they were removed, the fastest are trained on least, so {fix}.",
+        )
 
     def drop_unsent(self, reason: Reason) -> None:
         self._cutting = None

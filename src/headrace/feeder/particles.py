@@ -1,22 +1,24 @@
 """The particles inside a tile: sorts a box's by tile, once, and adds them to the columns of a block.
 
 Along each axis the tiles' edges divide the box into *bins*. A tile is one bin along each axis, or two where
-the last tile was moved back over its neighbour. The sort counts, so it can go a slab at a time: these are
-generators, as those in slabs.py are. journal/particles-in-tiles.md has the measurements.
+the last tile was moved back over its neighbour. With `match`, a tile here includes its halo, and has more.
+The sort counts, so it can go a slab at a time: these are generators, as those in slabs.py are.
+journal/particles-in-tiles.md has the measurements.
 
 The sort's index lies in the ring, in room that the rank left for it, so it is within the node's memory. Runs
 that share the ring each sort for themselves, and write the same numbers there.
 """
 
 import math
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from itertools import product
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
-from headrace.feeder.slabs import CACHE_LINE_BYTES, SLAB_BYTES
+from headrace.feeder.slabs import CACHE_LINE_BYTES, SLAB_BYTES, interleave
+from headrace.feeder.tile_targets import Found, TileMatcher
 from headrace.ring.declaration import Cut, Recipe
 
 ROW_BITS = 14
@@ -59,6 +61,7 @@ class SpeciesBins:
         self._cut, self._name, self.fields = cut, name, fields
         self._cells = cells[:, ::-1] if cut.cells_reversed else cells
         self._origin, self._sizes = origin, sizes
+        self._halo = cut.halo if cut.match else (0,) * cut.axes
         self._edges: list[Indices] = []  # of the bins, by axis. They count from the box's origin.
         self._stray = ""
         self._sorting = self._sort()
@@ -70,21 +73,21 @@ class SpeciesBins:
     def rows_in(self, corners: Indices) -> Generator[None, None, tuple[Indices, Array]]:
         """How many particles each tile has in this box, and their rows. Raises StrayParticle."""
         within = corners - self._origin
-        if not ((within < self._sizes) & (-within < self._cut.tile)).all(1).any():  # it has only their halos
+        has_only_halos = not ((within < self._sizes) & (-within < self._cut.tile)).all(1).any()
+        if has_only_halos and not any(self._halo):
             return np.zeros(len(corners), np.int64), np.zeros(0, np.int64)
         for _ in self._sorting:  # `yield from` would close it for all, if this block is dropped
             yield
         if self._stray:
             raise StrayParticle(self._stray)
         shape, firsts, widths = [len(edges) - 1 for edges in self._edges], [], []
-        for axis, edges in enumerate(self._edges):
-            lo = within[:, axis]
-            first, stop = (edges.searchsorted(x.clip(0, edges[-1])) for x in (lo, lo + self._cut.tile[axis]))
+        for axis, (tile, halo) in enumerate(zip(self._cut.tile, self._halo, strict=True)):
+            first, stop = (self._bins_before(axis, within[:, axis] + at) for at in (-halo, tile + halo))
             firsts.append(first)
-            widths.append(stop - first)
+            widths.append(np.minimum(stop - first, shape[axis]))
         offsets = np.array([*product(*(range(max(1, each.max())) for each in widths))]).T
         bins = np.ravel_multi_index(
-            [a[:, None] + b for a, b in zip(firsts, offsets, strict=True)], shape, "clip"
+            [a[:, None] + b for a, b in zip(firsts, offsets, strict=True)], shape, "wrap"
         )
         is_in = np.all([b < width[:, None] for width, b in zip(widths, offsets, strict=True)], axis=0)
         starts = self._starts[bins]
@@ -98,12 +101,28 @@ class SpeciesBins:
                 yield
         return lengths.sum(1), rows
 
+    def _wraps(self, axis: int) -> bool:
+        return self._cut.periodic[axis] and self._halo[axis] > 0
+
+    def _bins_before(self, axis: int, cells: Indices) -> Indices:
+        """These count from the box's origin. Round a periodic axis, the box comes again in each turn."""
+        edges = self._edges[axis]
+        turns, within = np.divmod(cells, self._cut.domain[axis]) if self._wraps(axis) else (0, cells)
+        before: Indices = turns * (len(edges) - 1) + edges.searchsorted(within.clip(0, edges[-1]))
+        return before
+
+    def _edges_along(self, axis: int) -> Indices:
+        cut, size, halo = self._cut, self._sizes[axis], self._halo[axis]
+        origin, whole = (self._origin[axis], cut.domain[axis]) if cut.domain else (0, size)
+        tile, edges = cut.tile[axis], [np.array((0, size))]
+        for turn, side in product((-whole, 0, whole) if self._wraps(axis) else (0,), (-halo, tile + halo)):
+            first = origin - turn - side  # the corner of a tile that has this side at the box's origin
+            corners = np.arange(max(0, first + -first % tile), min(whole - tile, first + size), tile)
+            edges.append(np.append(corners, whole - tile) - first)
+        return np.unique(np.concatenate(edges).clip(0, size))
+
     def _sort(self) -> Iterator[None]:
-        cut, count = self._cut, len(self._cells)
-        for axis, (tile, at, size) in enumerate(zip(cut.tile, self._origin, self._sizes, strict=True)):
-            first, whole = (at, cut.domain[axis]) if cut.domain else (0, size)
-            edges = np.append(np.arange(-first % tile, size, tile), (0, size, whole - tile - first))
-            self._edges.append(np.unique(edges.clip(0, size)))
+        count, self._edges = len(self._cells), [self._edges_along(axis) for axis in range(self._cut.axes)]
         bins = math.prod(len(edges) - 1 for edges in self._edges)
         # What each cell along an axis adds to a particle's bin.
         by_cell, apart, wide = [], bins, np.int32 if bins << ROW_BITS <= 1 << 31 else np.int64
@@ -198,12 +217,29 @@ class MeshCutter(Protocol):
         """The last column has the tiles' positions."""
 
 
+class ParticleColumns(NamedTuple):
+    lengths: list[Array]  # of each ragged field
+    values: list[Array]
+
+
 class ParticleCutter:
     """Stands in for a mesh's cutter, and adds the particles."""
 
-    def __init__(self, recipe: Recipe, mesh: MeshCutter, sources: list[list[list[ParticleSource]]]) -> None:
-        """`sources` is by step, and then by species. Each has at least one."""
-        self._cut, self._mesh, self._sources = recipe.cut, mesh, sources
+    def __init__(
+        self,
+        recipe: Recipe,
+        mesh: MeshCutter,
+        sources: list[list[list[ParticleSource]]],
+        on_unmatched: Callable[[int, int], None] = lambda *_: None,
+    ) -> None:
+        """`sources` is by step, and then by species. Each has at least one.
+
+        `on_unmatched` is told how many of a block's particles lack a target, and out of how many.
+        """
+        self._cut, self._mesh, self._sources, self._on_unmatched = recipe.cut, mesh, sources, on_unmatched
+        self._matchers = [TileMatcher(recipe, species) for species in range(len(recipe.cut.tile_ids))]
+        # With `match`, each row of the first step gets one for every target, found or not.
+        self._with_targets = sum(map(len, sources[0])) if self._matchers else 0  # of `_flat`
         self._flat = [source for of_step in sources for of_species in of_step for source in of_species]
         self._counts_bytes = 8 * len(recipe.particles) * len(sources)  # for each sample, at most
         self._ready: tuple[tuple[int, int], list[Bytes], list[TileRows]] | None = None  # by `fitting`
@@ -216,7 +252,8 @@ class ParticleCutter:
             sizes = np.full(hi - lo, sum(map(len, columns)) // (hi - lo) + self._counts_bytes)
             for number, source in enumerate(self._flat, 1):
                 found.append(part := (yield from source.take(corners, lo)))
-                sizes += part.counts * sum(field[:1].nbytes for field in part.fields)
+                copies = len(self._sources) if number <= self._with_targets else 1
+                sizes += part.counts * copies * sum(field[:1].nbytes for field in part.fields)
                 if not number % SOURCES_AT_ONCE:
                     yield
             if (count := max(1, int(sizes.cumsum().searchsorted(most_bytes, "right")))) == hi - lo:
@@ -230,11 +267,42 @@ class ParticleCutter:
         assert self._ready
         (_, columns, taken), self._ready = self._ready, None
         found = dict(zip(map(id, self._flat), taken, strict=True))
+        corners = columns[-1].view(np.int64).reshape(hi - lo, -1)
+        lengths, values = (
+            yield from self._by_id(found, corners) if self._matchers else self._by_place(found, hi - lo)
+        )
+        return [
+            np.ascontiguousarray(each).reshape(-1).view(np.uint8) for each in (*lengths, *columns, *values)
+        ]
+
+    def _by_id(self, found: dict[int, TileRows], corners: Indices) -> Generator[None, None, ParticleColumns]:
+        own, later = ParticleColumns([], []), ParticleColumns([], [])
+        for matcher, *by_step in zip(self._matchers, *self._sources, strict=True):
+            first, by_target = None, []
+            for sources in by_step:
+                parts = [found[id(source)] for source in sources]
+                near = Found(np.sum([part.counts for part in parts], 0), (yield from _by_tile(parts)))
+                if first is None:
+                    first = yield from matcher.without_halos(near, corners)
+                else:
+                    by_target.append((yield from matcher.targets(first, near)))
+            assert first is not None
+            lengths = first.counts.astype(LENGTH)
+            own.lengths.extend([lengths] * len(first.fields))
+            own.values.extend(first.fields)
+            for of_each_target in zip(*by_target, strict=True):
+                later.lengths.append(lengths)
+                later.values.extend((yield from interleave(of_each_target)))
+            if not (mask := by_target[-1][-1]).all():
+                self._on_unmatched(int(np.count_nonzero(~mask)), len(mask))
+        return ParticleColumns(own.lengths + later.lengths, own.values + later.values)
+
+    def _by_place(self, found: dict[int, TileRows], tiles: int) -> Generator[None, None, ParticleColumns]:
         lengths: list[Array] = []
         values: list[Array] = []
         for states in (self._sources[:1], self._sources[1:]):
             for of_species in zip(*states, strict=True):
-                parts, by_state = [], np.zeros((hi - lo, len(states)), np.int64)
+                parts, by_state = [], np.zeros((tiles, len(states)), np.int64)
                 for state, sources in enumerate(of_species):
                     for source in sources:
                         parts.append(found[id(source)])
@@ -244,9 +312,7 @@ class ParticleCutter:
                 values += fields
                 if self._cut.targets and states[0] is not self._sources[0]:
                     values.append(by_state)
-        return [
-            np.ascontiguousarray(each).reshape(-1).view(np.uint8) for each in (*lengths, *columns, *values)
-        ]
+        return ParticleColumns(lengths, values)
 
 
 def _by_tile(parts: list[TileRows]) -> Generator[None, None, list[Array]]:

@@ -12,7 +12,7 @@ With a `domain`, a window waits here until the rank has put its steps. spanning.
 
 from collections import defaultdict, deque
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from math import inf
 from typing import NamedTuple
 
@@ -155,6 +155,7 @@ class Windows:
         """`gather` is given the first step of each finished window that spans ranks."""
         self._gather_pieces = gather
         self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
+        self._is_only_rank = (config.simulation.ranks_per_member or config.simulation.ranks) == 1
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
         self._incarnation = self._step = 0
@@ -272,13 +273,24 @@ class Windows:
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
         populations = [target.population for target in first.targets if isinstance(target, WholeStep)]
-        cutter: MeshCutter = Cutter(cut, held.draw(self._seed), states[0], states[1:], populations)
+        cutter: MeshCutter = Cutter(
+            cut,
+            held.draw(self._seed),
+            states[0],
+            states[1:],
+            populations,
+            partial(self._tell_of_unmatched, held),
+        )
         if cut.particles:
             cutter = ParticleCutter(
                 first.recipe, cutter, [[[LocalRows(b)] for b in s.species] for s in states]
             )
         held.cut_with(cutter)
         self._backlog.add(held)
+
+    def _tell_of_unmatched(self, held: HeldPut, unmatched: int, rows: int) -> None:
+        if not self._is_only_rank:  # or else they were looked for everywhere
+            held.tell_of_unmatched(unmatched, rows, "on that rank", "put them as `particles` of a `domain`")
 
 
 def _queue(waiting: deque[_WaitingWindows], target_step: int, windows: list[_Window]) -> None:

@@ -274,6 +274,8 @@ class Producer:
                 each `target_after` steps after the one before.
             match: Required with `target_after` unless there is a `tile`. The name of an integer field that
                 identifies each row; or `"@row"`, your word that rows never change their order, come or go.
+                With a `domain` and `particles`, it names each species' ids, and a particle is found again
+                anywhere in its tile and the `halo`, on any rank.
             attributes: A dictionary that JSON can hold, such as units; allowed alone too. At most 64 KiB,
                 since it travels with every block. Ranks whose attributes differ never share a batch.
             whole: Your word that an array which has an `origin` spans each `periodic` axis.

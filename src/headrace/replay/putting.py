@@ -65,7 +65,7 @@ class AsProducer:
         if not (arrays := frame.arrays(kind)):
             return None
         options = {key: getattr(kind, key) for key in AS_IN_DECLARE} | asdict(declared)
-        options |= {"match": kind.matched_by, "domain": declared.domain or None}
+        options |= {"match": declared.match or kind.matched_by, "domain": declared.domain or None}
         options["shared"] = [kind.rename.get(name, name) for name in declared.shared_names]
         if isinstance(name := options["origin"], str):
             options["origin"] = np.atleast_1d(frame.scalar(name)).tolist()

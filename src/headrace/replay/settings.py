@@ -22,6 +22,7 @@ class Declared(Struct, forbid_unknown_fields=True, frozen=True):
     attributes: dict[str, Any] | None = None
     shared: str | tuple[str, ...] = ()  # datasets or attributes
     particles: dict[str, str] | None = None
+    match: str | None = None  # of those; without them, the bridge's settings have it
     max_weight: Positive | None = None
     weight: str | None = None  # the dataset or attribute that has it
 
@@ -37,6 +38,11 @@ class Declared(Struct, forbid_unknown_fields=True, frozen=True):
     def uncut(self) -> list[str]:
         """What every rank reads whole."""
         return [*self.shared_names, *([self.weight.strip("/")] if self.weight else [])]
+
+
+def _declared_keys(kind: dict[str, Any]) -> list[str]:
+    keys = [key for key in Declared.__struct_fields__ if key in kind]
+    return [key for key in keys if key != "match" or "particles" in keys]
 
 
 class ReplaySettings(Struct, frozen=True):
@@ -60,10 +66,7 @@ class ReplaySettings(Struct, frozen=True):
         try:
             content = tomllib.loads(path.read_text("utf-8-sig"))
             kinds = msgspec.convert(content, _Kinds).kinds
-            own = {
-                name: {key: kind.pop(key) for key in Declared.__struct_fields__ if key in kind}
-                for name, kind in kinds.items()
-            }
+            own = {name: {key: kind.pop(key) for key in _declared_keys(kind)} for name, kind in kinds.items()}
             bridge = msgspec.convert(content | {"kinds": kinds}, BridgeSettings)
             return ReplaySettings(bridge, msgspec.convert(own, dict[str, Declared]))
         except OSError as error:

@@ -42,6 +42,7 @@ MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
 TARGET = "target/"
 BY_ROW = "@row"  # as `match`: the user's word that a row is the same particle in every step
 MATCHED = "@matched"  # the field that says which particles were found again by their ids
+NOT_FOUND_AGAIN = "particles were not found again"  # in the sentence that reports those that were not
 COUNTS = "/@counts"  # after a species, in a window: how many of its particles each target has
 PARTICLE_INDEX = np.dtype("<u4")  # a rank leaves room for one after its cells, for the feeder to sort them
 
@@ -80,8 +81,11 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             raise ValueError("Give `axes` only with a `tile`, and a different axis for each of its sizes.")
         if not 0 <= self.targets <= MAX_TARGETS or (self.targets and not self.target_after):
             raise ValueError(f"Give `targets` from 1 to {MAX_TARGETS}, and only with `target_after`.")
-        if self.match and (self.tile or not self.target_after):
-            raise ValueError("Give `match` only with `target_after`, and with no `tile`.")
+        if self.match and (not self.target_after or (self.tile and not (self.domain and self.particles))):
+            raise ValueError(
+                "Give `match` only with `target_after`, and with no `tile` "
+                "unless that has a `domain` and `particles`."
+            )
         if self.target_after and not (self.tile or self.match):
             raise ValueError(
                 "Say how rows are paired: give `match` the name of an integer field of ids, "
@@ -93,6 +97,13 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             raise ValueError(f"Give `max_weight` as a power of two, from 1 to {MAX_WEIGHT}.")
         if self.particles:
             self._check_species()
+        if self.tile_ids and any(
+            t < d and not h for t, d, h in zip(self.tile, self.domain, self.halo, strict=True)
+        ):
+            raise ValueError(
+                "Give a `halo` of as many cells as a particle can move until its last target: "
+                "`match` looks for it in its tile and that halo."
+            )
 
     def _check_species(self) -> None:
         if not self.tile:
@@ -118,10 +129,13 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
                     f"Put `{name}` with {self.axes} integers for each particle: "
                     "its cell along each axis of the tile."
                 )
+        for name in self.tile_ids:
+            if name not in rows or rows[name][0].kind not in "iu" or rows[name][1]:
+                raise ValueError(f"Put a field {name!r} with one integer a row, since `match` names it.")
         for name, (dtype, shape) in rows.items():
             if self.species_of(name) is None or not dtype.itemsize * math.prod(shape):
                 raise ValueError(f"Give `{name}` some bytes for each particle.")
-            if name.endswith(COUNTS) or (self.target_after and name.startswith(TARGET)):
+            if name.endswith((COUNTS, f"/{MATCHED}")) or (self.target_after and name.startswith(TARGET)):
                 raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
 
     def _check_domain(self) -> None:
@@ -168,7 +182,13 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
 
     @property
     def id_field(self) -> str | None:
-        return self.match if self.match not in ("", BY_ROW) else None
+        """Of a kind whose rows are the particles."""
+        return self.match if self.match not in ("", BY_ROW) and not self.tile else None
+
+    @property
+    def tile_ids(self) -> list[str]:
+        """For each species its field of ids, if the particles in a tile are matched by them."""
+        return [f"{cells.partition('/')[0]}/{self.match}" for cells in self.particles] if self.match else []
 
     @property
     def axes(self) -> int:
@@ -526,11 +546,16 @@ def read_recipe(schema: bytes) -> Recipe | None:
     ]
     columns.append((POSITION, np.dtype("<i8"), (cut.axes,), False))
     for (prefix, axes), (number, cells) in product(leading.items(), enumerate(cut.particles)):
+        species, by_row = cells.partition("/")[0], axes if cut.match else ()
         columns += [
-            (prefix + f.name, f.dtype, f.shape, True) for f in rows if cut.species_of(f.name) == number
+            (prefix + f.name, f.dtype, (*by_row, *f.shape), True)
+            for f in rows
+            if cut.species_of(f.name) == number
         ]
-        if axes:
-            columns.append((prefix + cells.partition("/")[0] + COUNTS, np.dtype("<i8"), axes, False))
+        if prefix and cut.match:
+            columns.append((f"{species}/{MATCHED}", np.dtype(bool), axes, True))
+        elif axes:
+            columns.append((prefix + species + COUNTS, np.dtype("<i8"), axes, False))
     plain = encode_schema(columns)
     schema = Declaration(attributes=attributes).schema(plain)
     halo = any(cut.halo) and tuple(size // cut.coarsen for size in cut.halo)

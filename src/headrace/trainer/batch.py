@@ -108,13 +108,19 @@ class Samples:
                 _gather(memory, next(columns), place).view(LENGTH), dtype=np.int64, out=offsets[name][1:]
             )
         self._fields: dict[str, Any] = {}
-        self._has_unmatched = self._was_target_read = self._was_mask_read = False
+        self._masks: list[str] = []  # those that are false for some row
+        self._read: set[str] = set()  # the fields that the loop has asked for
         for field, runs in zip(fields, columns, strict=True):
             rows = int(offsets[field.name][-1]) if field.ragged else self._count
-            shape, is_read_here = (rows, *field.shape), field.name in (POSITION, MATCHED)
-            if is_read_here or (values := place.gathered(memory, runs, shape, field.dtype)) is None:
+            shape, is_mask = (rows, *field.shape), field.name.rpartition("/")[2] == MATCHED
+            if (
+                is_mask
+                or field.name == POSITION
+                or (values := place.gathered(memory, runs, shape, field.dtype)) is None
+            ):
                 array = np.ndarray(shape, field.dtype, _gather(memory, runs, place))
-                self._has_unmatched |= field.name == MATCHED and not array.all()
+                if is_mask and not array.all():
+                    self._masks.append(field.name)
                 values = array if field.name == POSITION else place.tensor(array)
             self._fields[field.name] = (
                 Ragged(values, place.tensor(offsets[field.name])) if field.ragged else values
@@ -129,8 +135,7 @@ class Samples:
     def __getitem__(self, name: str) -> Any:
         if name not in self._fields:
             raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {self.names}.")
-        self._was_mask_read |= name == MATCHED
-        self._was_target_read |= name.startswith(TARGET)
+        self._read.add(name)
         self._place.wait()
         return self._fields[name]
 
@@ -222,7 +227,7 @@ class Samples:
         own = {name: value for name, value in vars(self).items() if not hasattr(Samples, name)}  # none cached
         vars(part).update(own, _parts=between(self._parts, lo, hi), _count=hi - lo, _fields={}, _offsets={})
         part._counts = [len(each.span) for each in part._parts]
-        part._was_target_read = part._was_mask_read = False
+        part._read = set()
         self._place.wait()
         for name, field in self._fields.items():
             if (offsets := self._offsets.get(name)) is None:
@@ -304,11 +309,12 @@ class Batch:
     def _require_mask(self) -> None:
         """Raises if a loss may have taken the zeros of a row that has no target for data."""
         for kind, samples in self.kinds.items():
-            if samples._has_unmatched and samples._was_target_read and not samples._was_mask_read:
-                raise HeadraceError(
-                    f"Some rows of {kind!r} were not found again by their id, so their targets are zeros: "
-                    f'take the loss only where batch.kinds["{kind}"]["{MATCHED}"] is true.'
-                )
+            for mask in (mask for mask in samples._masks if mask not in samples._read):
+                if any(name.startswith(TARGET + mask.removesuffix(MATCHED)) for name in samples._read):
+                    raise HeadraceError(
+                        f"Some rows of {kind!r} were not found again by their id, so their targets are "
+                        f'zeros: take the loss only where batch.kinds["{kind}"]["{mask}"] is true.'
+                    )
 
     def __repr__(self) -> str:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"

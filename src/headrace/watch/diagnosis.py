@@ -16,6 +16,7 @@ from headrace.core.stored.eras import describe_forgotten
 from headrace.core.stored.records import Reason
 from headrace.core.stored.redundancy import describe_copies
 from headrace.protocol.run.drain import LAST_SAMPLES
+from headrace.ring.declaration import NOT_FOUND_AGAIN
 from headrace.transport.keeper_addresses import keeper_addresses
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging
@@ -383,7 +384,11 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         yield Finding("forgotten", "steps forgotten", ", and ".join(forgotten), advice)
     if errors := status.get("carry_over_errors"):
         yield Finding("carry_over", "saved samples incomplete", " ".join(errors).rstrip("."), "")
-    if errors := status.get("box_errors"):
+    unmatched = [each for each in status.get("box_errors", ()) if NOT_FOUND_AGAIN in each]
+    if unmatched:
+        evidence, _, advice = unmatched[-1].rstrip(".").rpartition(": ")
+        yield Finding("unmatched", "particles without targets", evidence, advice)
+    if errors := [each for each in status.get("box_errors", ()) if each not in unmatched]:
         evidence, _, advice = errors[-1].rstrip(".").partition(": ")
         yield Finding("boxes", "boxes do not fit", evidence, advice)
     elif run.dropped(Reason.PIECE_MISSING) > NOTICEABLE:

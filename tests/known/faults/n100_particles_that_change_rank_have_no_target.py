@@ -1,4 +1,4 @@
-"""N100. A particle that moves to another rank has no target, so the fastest are trained on least.
+"""N100. In a bunch, a particle that moves to another rank has no target, so the fastest are trained on least.
 
 Promise (docs/reference/guarantees.md): what is kept matches what was offered.
 

@@ -39,7 +39,7 @@ def transformed(transform: Callable[[Batch], Any], batch: Batch) -> Any:
     with _RowWatcher(batch) as watcher:
         result = transform(batch)
     # Rows that have no target must be left out of a loss.
-    if not any(each._has_unmatched and each._was_mask_read for each in batch.kinds.values()):
+    if not any(mask in each._read for each in batch.kinds.values() for mask in each._masks):
         watcher.refuse_left_out(result)
     return result
 
