@@ -50,7 +50,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Fast links | Half of tuned Gloo's rate, for a target of twice. A stager's Python at 1 M is as it was, and libfabric was not begun. | [the exchange](exchange-roofline.md) |
 | The trainers' pace | The three mid-size cases gain 1.10 to 1.24, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
-| Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built; [particles across ranks](particles-across-boxes.md#across-ranks-n100-designed-not-built) have a design. | [spanning](spanning.md), [from C](spanning-from-c.md) |
+| Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built. [Particles that change rank](particles-across-boxes.md#across-ranks-n100) have targets in tiles, at 0.4 to 2 million a second, but not in bunches. | [spanning](spanning.md), [from C](spanning-from-c.md) |
 | Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | The 500 ms | There is no call that puts many boxes, and no Fortran put of a component. Opening still waits for a slow file system (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |

@@ -252,6 +252,14 @@ def test_ranks_share_the_mesh_and_its_particles_but_not_parameters_or_weights(
         np.testing.assert_equal(fields, due)
 
 
+def test_a_tile_s_particles_may_be_matched_by_id():
+    for n in range(3):
+        h5(f"s{n}.h5", {"p": P}, **rich(n), **{"e/id": np.arange(9)})
+    read("s%T.h5", kinds=RICH + 'match = "id"\ntarget_after = 1\nhalo = 1\nperiodic = true')
+    replay = Replay(ReplayOptions(files=["s%T.h5"], declare=Path("kinds.toml")))
+    assert {replay.read(frame)["k"].declared.cut.match for frame in replay.series.frames()} == {"id"}
+
+
 def test_each_rank_may_have_its_own_files_and_origin(monkeypatch):
     monkeypatch.setenv("HEADRACE_RANK", "1")
     monkeypatch.setenv("HEADRACE_RANKS", "2")

@@ -25,6 +25,7 @@ ROW_BITS = 14
 ROWS_AT_ONCE = 1 << ROW_BITS  # so few that the sort's temporary arrays stay in the cache
 ROWS_A_TURN = 1 << 18  # between two yields
 SOURCES_AT_ONCE = 64
+MOST_HALO_FACTOR = 8  # of the bytes that are gathered for a block, over its own
 
 
 class StrayParticle(Exception):
@@ -246,6 +247,8 @@ class ParticleCutter:
 
     def fitting(self, lo: int, hi: int, most_bytes: int) -> Generator[None, None, int]:
         """How many of these priorities make a block. Tiles differ a lot, and gathering twice is slow."""
+        if self._matchers:  # the halos' particles are gathered, but not sent
+            most_bytes *= min(MOST_HALO_FACTOR, math.prod(self._cut.padded_tile) // math.prod(self._cut.tile))
         while True:
             columns = yield from self._mesh.cut(lo, hi)
             corners, found = columns[-1].view(np.int64).reshape(hi - lo, -1), []
