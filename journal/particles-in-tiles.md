@@ -48,7 +48,7 @@ An openPMD program writes positions and no cells, and its blocks of particles ar
 | Turns | Particles take none | Any block of them may be needed by any box. |
 
 **A wrong guess:** that two outputs of one WarpX step are equal. Between two HDF5 outputs of the same step, 18% of the momenta differed in the last bit. So the test runs WarpX twice, with the same output once to the plugin and once to HDF5.
-Besides the two cases in `tests/plugin/test_warpx.py`, the ids in every tile were right for three axes, a moving window, and a species that is empty until step 12, file-based and variable-based. All of that was one rank, since conda-forge's WarpX has no MPI. Three ranks are tested only with a writer that imitates openPMD's layout.
+Besides the two cases in `tests/plugin/test_warpx.py`, the ids in every tile were right for three axes, a moving window, and a species that is empty until step 12, file-based and variable-based. All of that was one rank, since conda-forge's WarpX has no MPI. Four ranks of openPMD-api 0.17.1 itself were exact too, in both encodings, with positions in single precision, boxes that changed rank, and ranks with no box or no particles. The suite's three ranks only imitate its layout.
 
 **Speed.** `EndStep` with six fields of 8 bytes in a mesh of 128³, in processor time on a busy machine, over four steps after the first:
 

@@ -129,9 +129,12 @@ void Species::add_offsets() {
         const Column &offset = columns.count(offset_field) ? columns.at(offset_field) : no_offset;
         bool is_single = !std::strcmp(position.type.dtype, HEADRACE_FLOAT32);
         rounding = std::max(rounding, is_single ? double{FLT_EPSILON} : DBL_EPSILON);
-        for (size_t at = 0; at < position.blocks.size(); at++)
+        bool is_late = false; // and then thousands of further blocks must cost nothing
+        for (size_t at = 0; at < position.blocks.size() && !is_late; at++) {
             position.blocks[at] = openpmd::absolute(frame.io, root + field, position.blocks[at], root + offset_field,
                                                     offset.blocks[at], frame.blocks);
+            is_late = position.blocks[at].is_late;
+        }
         position.type = type_of<double>();
     }
     for (auto column = columns.begin(); column != columns.end();)
