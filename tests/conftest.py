@@ -2,6 +2,7 @@ import gc
 import os
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,15 @@ from headrace.transport.owners import can_tell
 os.environ["HEADRACE_TRUSTED_FOLDERS"] = f"{Path(__file__).parents[1]}:{tempfile.gettempdir()}:/tmp"
 if not can_tell():
     os.environ["HEADRACE_OPEN_PORTS"] = "1"
+
+# The same examples in each run, and no clock. To search for new ones, pass `--hypothesis-profile default`.
+with suppress(ModuleNotFoundError):  # the emulated ARM machine has only pytest
+    from hypothesis import HealthCheck, settings
+
+    settings.register_profile(
+        "steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+    )
+    settings.load_profile("steady")
 
 
 @pytest.fixture

@@ -39,12 +39,15 @@ class Keeper(Receiver):
         self.host, self.children = host, Children(host, 16, self._on_reports)
         self.assignment = FeederAssignment(1, [], every_s, Phase.RUNNING, 1.0, None, [], 8, [], {})
         self.rows, self.counts, self.reports, self.last_batch = [], Counter(), {}, {}
-        self.confirming, self.sightings = True, []
+        self.confirming, self.sightings, self.rows_by_writer = True, [], defaultdict(list)
         self.address = host.listen("127.0.0.1:0", self, limit=64)
         self._heartbeat()
 
-    def of(self, kind):
-        return [row for row in self.rows if isinstance(row, kind)]
+    def of(self, kind, writer=None):
+        """A feeder repeats those of its predecessor's rows that were not confirmed."""
+        return [
+            row for row in (self.rows_by_writer[writer] if writer else self.rows) if isinstance(row, kind)
+        ]
 
     def on_message(self, link, message, payload):
         if isinstance(message, Ask):  # a run that attaches wants the ledger, and there is none
@@ -59,7 +62,8 @@ class Keeper(Receiver):
             for batch in report.event_batches:
                 if batch.number == self.last_batch.setdefault(batch.writer, report.durable) + 1:
                     self.last_batch[batch.writer] += 1
-                    self.rows += unpack_rows(batch.rows)
+                    self.rows += (rows := unpack_rows(batch.rows))
+                    self.rows_by_writer[batch.writer] += rows
                     self.sightings += batch.sightings
                     self.counts.update(batch.counts)
 
