@@ -20,6 +20,14 @@ def single(new_cluster):
     return cluster
 
 
+@pytest.fixture
+def no_deadline(monkeypatch):
+    """A call that meets its deadline has no known outcome, and one slow sync of the disk is enough."""
+    for name in "MIN_DEADLINE_S", "MAX_DEADLINE_S":
+        monkeypatch.setattr(f"headrace.storage.etcd.client.{name}", 3600.0)
+
+
+@pytest.mark.usefixtures("no_deadline")
 def test_a_swap_changes_all_keys_or_none(single):
     swap = single.gateway.swap
     assert single.read() == (0, {})
@@ -32,6 +40,7 @@ def test_a_swap_changes_all_keys_or_none(single):
     assert single.read("head") == (second, {"head": b"b"})
 
 
+@pytest.mark.usefixtures("no_deadline")
 def test_one_of_rival_swaps_wins(single):
     results = {}
     for name in (b"a", b"b", b"c"):
@@ -42,6 +51,7 @@ def test_one_of_rival_swaps_wins(single):
     assert not any(results.values())
 
 
+@pytest.mark.usefixtures("no_deadline")
 def test_large_values_and_many_keys(single):
     puts = {"head": os.urandom(12 << 20)} | {f"k{i}": os.urandom(100) for i in range(600)}
     single.call(single.gateway.swap, 0, puts, [])

@@ -12,8 +12,9 @@ from headrace.core.settings.run import Run
 from headrace.core.stored.records import Ended, RankClosed, RankOpened
 from headrace.launch.attachment import Attachment, _endings_of
 from headrace.launch.rundir import create_run
+from headrace.ring.endings import unfiled_endings
 from tests.ledger.book import FEEDER, Book
-from tests.producer.rig import World
+from tests.producer.rig import World, soon
 from tests.system.rig import until
 
 
@@ -40,7 +41,8 @@ def test_an_ending_that_is_in_no_ledger_yet_is_known_to_a_new_feeder_and_to_the_
         Attachment(other.run, first.run).ask_for_samples(other.run)
         with first.producer() as out:
             ending = {(0, out.put(0, x=np.ones(4)).incarnation): "finished"}
-        assert _endings_of(first.run) == ending and not ended_before(other.directory)
+        assert soon(lambda: unfiled_endings(first.directory)) and _endings_of(first.run) == ending
+        assert not ended_before(other.directory)
         first.feeder()
         first.feeders["node"][0].outlets.watch()
         first.until(lambda: ended_before(other.directory))

@@ -35,6 +35,11 @@ def see_new_samples_used(first, *rigs, steps_later=1):
         )
 
 
+def see_it_lag(first, run):
+    said, log = f"Run {run.opened.config.run.id} loses samples", first.directory / "logs/feeder-0.log"
+    until(lambda: said in log.read_text(), f"for {run.directory} to lag")
+
+
 @contextmanager
 def paused(run):
     pids = [pid for name, pid in run.pids().items() if name.startswith(("keeper", "stager", "trainer"))]
@@ -74,6 +79,7 @@ def test_runs_come_pause_die_and_go_while_the_others_train(tmp_path):
             for run, others in (one, [second, third]), (two, [first, third]):
                 with paused(run):  # for twice as many steps as the ring holds
                     see_new_samples_used(first, *others, steps_later=40)
+                    see_it_lag(first, run)  # which takes longer if its keep rate had fallen
                 see_new_samples_used(first, first, second, third)
             for run, name in (one, "feeder-0"), (one, "keeper-0"), (two, "keeper-0"):
                 os.kill(run.pid(name), signal.SIGKILL)

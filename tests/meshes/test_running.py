@@ -14,6 +14,7 @@ from tests.meshes.stream import TARGET_AFTER
 from tests.system.rig import ENV, Rig, samples, until
 
 PAIRED = ("state", "rows")
+UNTHINNED = {"staging": {"stock": "memory"}}  # even if a feeder's restarts leave the trainer 30 s behind
 
 
 @pytest.fixture
@@ -49,8 +50,8 @@ def replace_feeder(rig, run):
     feeder = until(lambda: run.pid("feeder-0"))
     os.kill(feeder, signal.SIGKILL)
     until(lambda: run.pid("feeder-0") not in (None, feeder))
-    put = 2 * step_now(rig)
-    until(lambda: len({tuple(s[:3]) for n in rig.notes.read("step") for s in n.fresh}) > put)
+    later = step_now(rig) + 2  # than any that the dead one had, since a rank notes a put once it has made it
+    until(lambda: {s[0] for n in rig.notes.read("step") for s in n.fresh if s[2] >= later} == {0, 1})
 
 
 def kept_too_late_for_a_target(rig):
@@ -79,7 +80,7 @@ def test_under_a_light_load_all_is_used_but_the_steps_that_have_no_target(rig):
 
 
 def test_a_feeder_that_is_killed_or_paused_loses_no_step_that_waits(rig):
-    with running(rig, step_s=0.1) as run:
+    with running(rig, step_s=0.1, settings=UNTHINNED) as run:
         for _ in range(3):
             see_steps(rig, 6)
             replace_feeder(rig, run)
@@ -130,7 +131,7 @@ def test_a_stop_and_a_killed_rank_each_account_for_the_steps_that_wait(rig):
 
 def test_particles_matched_by_id_arrive_exact_through_a_feeders_death_and_pause(rig):
     rig.notes.flag("with-ions")
-    with running(rig, step_s=0.2) as run:
+    with running(rig, step_s=0.2, settings=UNTHINNED) as run:
         see_steps(rig, 6)
         replace_feeder(rig, run)
         see_steps(rig, 6)

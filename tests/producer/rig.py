@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -203,6 +203,23 @@ class World:
             host.close()
         self.host.close()
         forget_spares(self.run, "node")
+
+
+def soon(condition):
+    """Waits while the world stands still, as for a rank's note: its call gives that only 40 ms."""
+    give_up_at = time.monotonic() + 60
+    while not (value := condition()):
+        assert time.monotonic() < give_up_at, "it never happened"
+        time.sleep(0.001)
+    return value
+
+
+@contextmanager
+def errands_done():
+    """Waits for the threads on which the block's ranks, of either library, read and write their notes."""
+    before = set(os.listdir("/proc/self/task"))
+    yield
+    soon(lambda: set(os.listdir("/proc/self/task")) <= before)
 
 
 def _rings():

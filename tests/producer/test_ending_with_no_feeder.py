@@ -11,7 +11,7 @@ import pytest
 from headrace.core.errors import HeadraceError
 from headrace.core.stored.records import Ended, Offered, RankClosed
 from headrace.ring.endings import endings_of_node, forget_endings, leave_ending, note_opening, spares_of_node
-from tests.producer.rig import FEEDER, each_client
+from tests.producer.rig import FEEDER, each_client, errands_done, soon
 
 
 def notes(world):
@@ -31,6 +31,7 @@ def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_fil
     feeder.kill()
     feeder.wait()
     out.__exit__(*((None,) * 3 if how == "finished" else (RuntimeError, RuntimeError(), None)))
+    soon(lambda: notes(world))
     world.keeper.confirming = False
     world.feeder()
     world.until(lambda: world.keeper.of(Ended))
@@ -51,7 +52,7 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world, openi
     if opening:
         note_opening(world.directory, opening)
     world.producer().close()
-    assert notes(world)
+    soon(lambda: notes(world))
     world.keeper.assignment.resumes = 2
     world.feeder()
     with world.producer(rank=1) as out:
@@ -64,6 +65,7 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world, openi
 def test_an_ending_since_the_resume_is_reported_though_no_feeder_saw_the_rank(world):
     note_opening(world.directory, 2)
     world.producer().close()
+    soon(lambda: notes(world))
     world.keeper.assignment.resumes = 1
     world.feeder()
     world.until(lambda: world.keeper.of(Ended))
@@ -95,7 +97,8 @@ def test_a_feeder_that_dies_before_an_ending_is_filed_does_not_take_it_along(wor
     if is_paused:
         feeder.send_signal(signal.SIGSTOP)
         os.waitpid(feeder.pid, os.WUNTRACED)
-    out.close()  # the keeper does not run meanwhile
+    with errands_done():
+        out.close()  # the keeper does not run meanwhile
     feeder.kill()
     feeder.wait()
     world.feeder()
@@ -108,7 +111,8 @@ def test_a_feeder_that_dies_before_an_ending_is_filed_does_not_take_it_along(wor
 def test_a_rank_with_a_feeder_leaves_no_note_once_its_ending_is_filed(world):
     world.keeper.confirming = False
     world.feeder()
-    world.producer().close()
+    with errands_done():
+        world.producer().close()
     world.until(lambda: world.keeper.of(RankClosed))
     assert notes(world)
     world.keeper.confirming = True
@@ -172,4 +176,4 @@ def test_a_rank_whose_step_is_out_of_time_still_gives_its_feeder_time_to_answer(
     out = world.producer()
     began = time.monotonic()
     out.close()
-    assert time.monotonic() - began >= 0.04 and notes(world)
+    assert time.monotonic() - began >= 0.04 and soon(lambda: notes(world))

@@ -14,7 +14,7 @@ from headrace.ring.handover import socket_address
 from headrace.ring.layout import RUN_ID, AttachedMarks, Geometry
 from headrace.ring.unread import folder_of_node, write_note
 from headrace.transport.machine import RANKS_VARIABLES
-from tests.producer.rig import _rings, each_client
+from tests.producer.rig import _rings, each_client, errands_done
 
 pytestmark = each_client
 MB = 1 << 20
@@ -31,6 +31,12 @@ def no_launcher(monkeypatch):
 def fill(out, steps=range(20)):
     """Returns the megabytes that were kept."""
     return sum(out.put(step, x=FOUR_MB).kept for step in steps) / 16
+
+
+def opened(world, **who):
+    """A rank that has read the notes of those before it."""
+    with errands_done():
+        return world.producer(**who)
 
 
 def test_ranks_that_no_launcher_counts_take_equal_shares(make_world):
@@ -142,10 +148,10 @@ def test_members_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make
     world.feeder()  # which runs only when the world does
     kept = []
     for member in range(6):
-        with world.producer(member=member) as out:
+        with errands_done(), opened(world, member=member) as out:
             kept.append(fill(out, range(5)))
     assert kept[:2] == [20, 20] and 56 < sum(kept) <= 64
-    out = world.producer(member=6)
+    out = opened(world, member=6)
     assert out.put(0, x=FOUR_MB).dropped == {"ring_full": 64}
     world.until(lambda: world.keeper.counts["offered"] == 31 * 64)
     assert fill(out, range(1, 6)) == 20
@@ -156,7 +162,7 @@ def test_so_do_the_starts_of_a_rank_however_small_each_ring_is(make_world, ring_
     world, kept = make_world(f"{SETTING}ring_mb = {ring_mb}\n"), []
     world.feeder()
     for _ in range(6):
-        with world.producer() as out:
+        with errands_done(), opened(world) as out:
             kept.append(fill(out, range(5)))
     assert kept[:2] == [20, 20] and 56 < sum(kept) <= 64
 
@@ -166,6 +172,6 @@ def test_a_member_reads_the_run_directory_only_as_it_opens(make_world):
     world = make_world(SETTING + "ranks_per_member = 1\n")
     world.feeder()
     write_note(note := folder_of_node(world.run, "node") / "0-1", b"%d 1  .\n" % (40 * MB))
-    out = world.producer(member=1)
+    out = opened(world, member=1)
     note.unlink()
     assert 16 < fill(out) <= 24

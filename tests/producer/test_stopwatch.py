@@ -27,7 +27,7 @@ from headrace.ring import layout as ring
 from headrace.ring.overruns import read_overruns
 from headrace.transport.machine import core_waits_s
 from tests.ledger.book import FEEDER, Book
-from tests.producer.rig import each_client
+from tests.producer.rig import each_client, soon
 from tests.producer.test_limits import SLOW
 
 SPIN = "import time\nprint(flush=True)\nend = time.time() + 60\nwhile time.time() < end: pass"
@@ -394,6 +394,7 @@ def test_a_block_that_no_feeder_hears_of_does_not_pass_the_audit(make_world, mon
         for word, value in zip(words, (900_000, 7), strict=True):
             struct.pack_into("<q", header, 8 * word, value)
     out.close()
+    soon(lambda: read_overruns(world.directory))
     Book().store(world.run.keeper_directory(0))
     world.host.close()
     ledger = Ledger.open(world.directory)

@@ -15,7 +15,7 @@ from headrace.core.stored.records import (
 )
 from headrace.ring import notes
 from headrace.ring.notes import all_notes
-from tests.producer.rig import each_client
+from tests.producer.rig import each_client, errands_done, soon
 
 pytestmark = each_client
 
@@ -25,7 +25,7 @@ X = np.ones(3)
 def test_a_rank_with_no_feeder_leaves_a_note_that_the_next_feeder_files(world):
     with world.producer(rank=3) as out:
         out.put(0, x=X)
-    assert all_notes(world.directory) == [Started(3, out.incarnation)]
+    assert soon(lambda: all_notes(world.directory)) == [Started(3, out.incarnation)]
     world.feeder("other")
     world.feeder()
     world.until(lambda: world.keeper.of(Started) and len(world.keeper.reports) == 2)
@@ -35,7 +35,9 @@ def test_a_rank_with_no_feeder_leaves_a_note_that_the_next_feeder_files(world):
 def test_a_rank_with_a_feeder_writes_nothing_unless_it_is_beyond_those_declared(make_world):
     world = make_world("[simulation]\nranks = 2")
     world.feeder()
-    with world.producer(rank=1), world.producer(rank=2) as beyond:
+    with errands_done():
+        within, beyond = world.producer(rank=1), world.producer(rank=2)
+    with within, beyond:
         assert all_notes(world.directory) == [Started(2, beyond.incarnation)]
 
 
@@ -44,14 +46,16 @@ def test_a_feeder_that_has_signed_off_takes_no_ring(world):
     world.keeper.assignment.phase = Phase.CLOSING
     world.until(lambda: world.keeper.of(SignedOff))
     with world.producer() as out:
-        assert all_notes(world.directory) == [Started(0, out.incarnation)]
+        assert soon(lambda: all_notes(world.directory)) == [Started(0, out.incarnation)]
 
 
 def test_notes_are_bounded_and_a_full_file_stands_for_any_rank(world):
-    world.producer().close()
+    with errands_done():
+        world.producer().close()
     (path,) = world.directory.glob("logs/*.starts")
     path.write_bytes(b"\n" * notes.MOST_BYTES)
-    world.producer().close()
+    with errands_done():
+        world.producer().close()
     assert (path.stat().st_size, all_notes(world.directory)) == (notes.MOST_BYTES, [Started(None, 0)])
 
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import subprocess
 import sys
 import time
@@ -37,6 +38,7 @@ def enter(namespace: str) -> None:
 def send_bulk_beside_pings(threads: bool) -> dict:
     """Runs inside the namespace."""
     host, bulk, pings, sent_at, delays_s, counts = RealHost(RUN), Recorder(), Recorder(), [], [], set()
+    os.open("/proc/self/ns/net", os.O_RDONLY)  # or the router, with its links, would go once this has left it
     enter("n2")
     addresses = [host.listen("10.0.2.2:0", receiver, limit=4) for receiver in (bulk, pings)]
     enter("n1")

@@ -15,7 +15,10 @@ from tests.windows.simulate import AFTER, PASSES, TARGETS
 
 HERE = Path(__file__).parent
 HELD_OUT = {"held_out_share": 0.25, "held_out_steps": 24}
-SETTINGS = {"training": HELD_OUT | {"evaluate_every": 2, "replay_share": 0.0}}
+SETTINGS = {
+    "training": HELD_OUT | {"evaluate_every": 2, "replay_share": 0.0},
+    "staging": {"stock": "memory"},  # or a trainer that is 30 s behind would have its samples thinned
+}
 # A rank starts at the first flag, and goes back at the second: it must not end while it has no feeder.
 GATES = """flag() { until [ -e "$0/$1" ] || ! kill -0 $$; do sleep 0.1; done; }
 flag go-on; exec "$@" < <(flag fed-again; echo)"""
