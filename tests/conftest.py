@@ -5,6 +5,7 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from headrace.transport.owners import can_tell
@@ -22,6 +23,14 @@ with suppress(ModuleNotFoundError):  # the emulated ARM machine has only pytest
         "steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
     )
     settings.load_profile("steady")
+
+
+@pytest.fixture(autouse=True)
+def same_draws():
+    """A model's first weights must not depend on chance, or on the tests that ran before."""
+    np.random.seed(0)
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.manual_seed(0)
 
 
 @pytest.fixture
