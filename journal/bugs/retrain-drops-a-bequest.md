@@ -9,6 +9,7 @@
 | Treat all of a bequest as carried over | A copy in it would be served beside its original, and samples of this job would not come as fresh |
 | **Each piece says what the giver's block was** | A piece goes to one heir, so an original stays the only one. It takes the place of any copy that the heir has, whose record of uses may be old. |
 
-**What is left (N217).** The samples that a retrain has taken out of the reservoir, and not yet served, are in no bequest.
+**Its other half (N217).** The samples that a retrain had taken out of the reservoir, and not yet served, were in no bequest: 16 to 64 stayed `rolled_back` in each of eight stories. A bequest is now drawn as a save is, from the used and the undone together, and the heir sorts it as it does a file, by each sample's uses. So it does not matter which of the two has heard of the retrain.
+Only a stager with a trainer serves such samples, so only those are then heirs. The first try went by the stagers' measured intakes, but none is measured just after a retrain. It goes by their demand weights.
 
 **Test.** `tests/protocol/test_retrain.py`.

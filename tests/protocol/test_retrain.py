@@ -123,6 +123,24 @@ def test_what_stagers_have_handed_on_as_they_left_is_served_again(homes, is_resu
         assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
 
 
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("source", ["scratch", "earlier"])
+def test_a_stager_that_leaves_hands_on_what_it_has_yet_to_serve_again(source, is_resumed):
+    """One of its two possible heirs has no trainer."""
+    with trained(stagers=3, staging=ROOMY["staging"] | {"carry_over_mb": 50}) as run:
+        if is_resumed:
+            requeue(run)
+        new = begin(run, run.pointer.history[1].version if source == "earlier" else source)
+        undone = run.site.posts["stager-0"].program._shuffler.buffer.undone
+        run.until("samples wait to be served again", lambda: undone.samples, within_s=30)
+        end_politely(run, "stager-0")
+        assert undone.samples
+        run.start("stager-0")
+        until_training(run, new)
+        run.wait(5)
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
 def test_what_is_left_of_an_earlier_job_keeps_the_weight_of_all_of_it():
     with trained(staging={"reservoir_mb": 0.02}) as run:
         run.train(100, within_s=60)

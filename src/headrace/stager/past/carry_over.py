@@ -39,7 +39,7 @@ class CarryOver:
         self._view, self._reservoirs, self._undone, self._in_thread = view, reservoirs, undone, in_thread
         self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self._complain), folder
         self._asker = Asker(view, reservoirs, self._files.outdated)
-        self.giver = Giver(view, reservoirs, self._files.outdated)
+        self.giver = Giver(view, reservoirs, undone, self._files.outdated)
         self._past: Past | None = None
         self._load: DiskTask | None = None
         self._save: DiskTask | None = None

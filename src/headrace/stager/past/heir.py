@@ -33,8 +33,8 @@ class Heir:
     """A sample that comes from two sources is taken once.
 
     From other stagers it takes the eras that are thin as it is made. With `undone` its sources are files,
-    which may be deleted afterwards, so it takes every era, and also the samples whose use is undone. It also
-    takes every era of a bequest, which has no other home.
+    which may be deleted afterwards, or a bequest, which has no other home. So it then takes every era, and
+    also the samples whose use is undone.
     """
 
     def __init__(
@@ -46,6 +46,7 @@ class Heir:
         is_bequest: bool = False,
     ) -> None:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
+        self._has_files = undone is not None and not is_bequest
         self.eras: tuple[list[int], list[int]] = [], []
         self._known, self._own = (
             SampleSet(),
@@ -58,13 +59,13 @@ class Heir:
             if stratum.samples:
                 unit = max(1.0, replays.part(at) / stratum.samples) / stratum.mean_worth
                 self._units[replays.eras[at].number] = unit
+        for block in (block for block in replays.blocks if block.is_copy) if is_bequest else ():
+            self._copies.setdefault(block.span.put, []).append(block)
         for use in uses_of(view):
             held = undone.with_the_used() if undone and use is Use.REPLAY else reservoirs[use]
-            for era in held.eras if undone or is_bequest else held.thin_eras():
+            for era in held.eras if undone else held.thin_eras():
                 self.eras[use].append(era.number)
                 for block in held.stratum(era.number).blocks:
-                    if is_bequest and block.is_copy:
-                        self._copies.setdefault(block.span.put, []).append(block)
                     for lo, hi in block.seen:
                         self._known.add(span := Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
                         if is_bequest and not block.is_copy:
@@ -75,11 +76,11 @@ class Heir:
     ) -> None:
         """The last two are as in PastBlock."""
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
-        is_carried, is_used = self._undone is not None, label.use == Use.REPLAY
+        is_carried, is_used = self._has_files or was_carried, label.use == Use.REPLAY
         admitted = self._outdated.admit(span.put.kind, columns, label.load)
         if not (admitted and self._wants(label.use, label.era)):
             return
-        if is_used and not is_carried and label.used_in in _undone_versions(view):
+        if is_used and not (is_carried or is_original) and label.used_in in _undone_versions(view):
             return
         ranges = self._known.add(span)
         if is_original or was_carried:
@@ -92,13 +93,15 @@ class Heir:
         block = StoredBlock(span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, 0.0, [])
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
-        block.is_carried, block.is_bequeathed = is_carried or was_carried, is_original
+        block.is_carried, block.is_bequeathed = is_carried, is_original
         block.worth, block.load = label.worth or 1.0, label.load
         block.worth /= self._units.get(label.era, 1.0) if is_used else 1.0
         block.luck = reservoir.key_for(block)
         if is_used:
             block.uses.extend(chain(*label.uses or [(label.used_in, 0, len(span))]))
-        if self._undone and is_used:
+        if is_original or was_carried:  # its giver may know of a retrain that is still to be heard of here
+            block.used_in = max(block.uses[::3], default=block.used_in)
+        if self._undone and is_used and not block.is_copy:
             self._undone.take(block)
         else:
             reservoir.add(block)

@@ -4,7 +4,8 @@ It asks one at a time, in random order, and each sends at a pace that leaves roo
 for it, and no fate depends on it: these samples have been used or held out already.
 
 A stager that is about to end sends all that it has, unasked, as a *bequest*. Each piece goes to one heir,
-whose block is then no copy unless the giver's was, so a retrain still finds it.
+whose block is then no copy unless the giver's was, so a retrain still finds it. What a retrain has undone
+goes too, and its heir serves it again.
 """
 
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from heapq import nlargest
 
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast
+from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast, demand_weight
 from headrace.core.messages.past import StandsFor
 from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import MB
@@ -24,6 +25,7 @@ from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import Piece
 
@@ -145,8 +147,10 @@ class Legatee(Receiver):
 class Giver(Receiver):
     """It has the links that other stagers open about the past."""
 
-    def __init__(self, view: View, reservoirs: Reservoirs, outdated: OutdatedSamples) -> None:
-        self._view, self._reservoirs, self._outdated = view, reservoirs, outdated
+    def __init__(
+        self, view: View, reservoirs: Reservoirs, undone: UndoneSamples, outdated: OutdatedSamples
+    ) -> None:
+        self._view, self._reservoirs, self._undone, self._outdated = view, reservoirs, undone, outdated
         self._gifts: dict[Link, Gift] = {}
         self._heirs: set[Link] = set()  # that have yet to hang up
 
@@ -159,14 +163,17 @@ class Giver(Receiver):
         view = self._view
         assert view.assignment is not None
         weights = view.assignment.samples.demand_weights
+        if self._undone.samples:  # an heir with no trainer would never serve them
+            takers = [each for each in takers if weights.get(each, 0.0) > demand_weight(0, 1)] or takers
         heirs = nlargest(GIVERS, takers, lambda taker: weights.get(taker, 0.0))
-        if not (heirs and any(each.samples for each in self._reservoirs)):
+        estate = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
+        if not (heirs and any(each.samples for each in estate)):
             return
-        eras = [era.number for era in self._reservoirs[0].eras]
-        nbytes = [min(each.nbytes + 1, len(heirs) * _most_bytes(each)) for each in self._reservoirs]
-        pieces, _ = fair_draw(self._reservoirs, (eras, eras), nbytes, view.host.random)
+        eras = [era.number for era in estate[0].eras]
+        nbytes = [min(each.nbytes + 1, len(heirs) * _most_bytes(each)) for each in estate]
+        pieces, _ = fair_draw(estate, (eras, eras), nbytes, view.host.random)
         own: dict[PutId, list[StoredBlock]] = {}
-        for block in (block for block in self._reservoirs[Use.REPLAY].blocks if not block.is_copy):
+        for block in (block for block in estate[Use.REPLAY].blocks if not block.is_copy):
             own.setdefault(block.span.put, []).append(block)
         for heir in heirs:
             self._heirs.add(link := view.dial(heir, "past", self))
@@ -178,7 +185,7 @@ class Giver(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         view = self._view
         if isinstance(message, Bequest):
-            heir = Heir(view, self._reservoirs, self._outdated, is_bequest=True)
+            heir = Heir(view, self._reservoirs, self._outdated, self._undone, is_bequest=True)
             link.receiver = Legatee(view, heir, message.restore)
             return
         if not isinstance(message, WantPast) or len(self._gifts) >= MOST_ASKERS:

@@ -93,7 +93,7 @@ class UndoneSamples:
                 self.let_go(block)
 
     def take(self, block: StoredBlock) -> None:
-        """A block from a file. Each that is loaded has the same chance of the room, undone or not."""
+        """A block from a file or a bequest. Each has the same chance of the room, undone or not."""
         reservoir = self._reservoir
         reservoir.add(block)
         if block not in reservoir:  # its step is forgotten
