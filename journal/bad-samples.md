@@ -70,6 +70,26 @@ A put's rest ended at the first applied gradient, and its trial was the next bat
 | **The second trial goes to a trainer with 4 gradients since the last death, and the third to one with 8. A death outside a trial voids the count.** | Chosen. No fixed batch can fail both, and a sick trainer beside a sound one never gets them. |
 
 If trainers die at random in a share p of their batches, a sound suspect is dropped with a chance of about p^3 (1 - p)^12, which is at most 0.0006. That is worked out, and not measured.
-With 25 real trainers that die at their second batch, 0 of 2,048 samples were dropped as `fatal_put`, in one run. A single sample that three trainers die with is still dropped as `fatal`, with no control.
+With 25 real trainers that die at their second batch, 0 of 2,048 samples were dropped as `fatal_put`, in one run.
 
 The simulator's trainers did not show the old bug at any of eight sizes, since there a first trial fell on a first batch. The story that shows the judge's new clause therefore plants the trials on the fatal batch.
+
+## Weights that kill
+
+Puts had controls, and single samples had none. Once lost versions were made again, weights that kill got nine deaths in a row, and whatever was in those batches was dropped as `fatal` (N226).
+In the simulator, two spells of five deaths for each trainer cost 1 to 12 sound samples in five of six stories. They now cost none.
+
+| Rule | |
+|---|---|
+| Fewer replays before the restore | It was the first thought, and cures nothing. A stager that still has the snapshot passes it on with no replay, so trainers that come back quickly died 30 times with no restore. Such weights may also be committed. And each try less undoes versions after a step that kills. So eight stay. |
+| The leader says that the weights were at fault | It knows that only at a restore, which may not come. |
+| Serve the trial at once, and count it only if it had a control | A sample that does kill would then take four deaths, at which a launcher gives up in a drain. |
+| **A trial waits for one gradient since the last death. If there is nothing else to serve, it is served and does not count.** | Chosen. A sample that kills still takes three deaths, and a lone rank's run does not idle. |
+| **The fourth death with no gradient between wipes the counts** | Chosen too. Without it a spell leaves many samples with two deaths, and the first death of the next spell convicts one. Puts stay suspects, so a step that kills is still found. |
+
+In a drain with nothing to replay and nothing harmless left, a trial counts without a control, or the last sample could kill for ever. Weights that kill just then can still cost sound samples.
+
+Those 30 deaths also showed a stall. Suspects are drawn first, and the search for harmless samples ended after eight batches of them. With an empty reservoir a trainer was then served nothing, so no rest could end. The search now goes on until it has a batch.
+
+**`poison_deaths` cannot be 4 by such a rule.** The first four deaths come in one round, before anything is known. To stop there, a put must be dropped on the word of one wave, with no trial. But one wave is also what a preemption, a bad driver or such weights look like, and its batches share many puts.
+The least for a verdict with controls is that wave and three trials, so 7, if one stager judged for all.

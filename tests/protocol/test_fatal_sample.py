@@ -77,6 +77,33 @@ def test_one_that_kills_only_as_a_replay_is_replayed_no_more():
         assert dropped_as_fatal(run) == 0
 
 
+@contextmanager
+def deadly_weights(run: Run):
+    """The next version's weights kill whoever computes on them. Yields the times of the deaths."""
+    compute, version, deaths = TrainingLoop._layer, run.version + 1, []
+
+    def compute_or_die(loop, *more):
+        if loop.driver.version == version:
+            deaths.append(run.now)
+            return run.site.world.after(0, loop._process.exit)
+        compute(loop, *more)
+
+    with patch.object(TrainingLoop, "_layer", compute_or_die):
+        yield deaths
+
+
+@pytest.mark.parametrize("homes", [(0,), (0, 0, 0), (0, 1, 2)])
+@pytest.mark.parametrize("put_samples", [2, 24])
+def test_weights_that_kill_again_and_again_cost_no_sample(homes, put_samples):
+    with story(homes=homes, put_samples=put_samples, step_s=0.5) as run:
+        for _ in range(2):
+            run.train(2, within_s=20)
+            with deadly_weights(run) as deaths:
+                run.until("five die in each place", lambda: len(deaths) >= 5 * len(homes), within_s=40)
+        run.train(5, within_s=20)
+        assert not {"fatal", "fatal_put"} & run.close_and_audit().ledger.totals()["dropped"].keys()
+
+
 def test_samples_that_two_trainers_died_with_by_chance_are_all_used():
     with story(homes=(0, 0, 0), put_samples=2, step_s=0.5) as run:
         with poisoned(run) as (_, deaths):

@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
 MIN_SCALE = 1 / 16
-MOST_SET_APART = 8  # batches, in the search for harmless samples: a suspect put may be most of the buffer
+MOST_SET_APART = 8  # batches, in the search for more harmless samples: a suspect may be most of the buffer
 # Times a batch's usual time. With 1, a loop that stops by it could never show that batches now take longer.
 LATEST = 1.05
 
@@ -254,14 +254,21 @@ class Batcher:
         kept, apart = _set_apart(draws, puts)
         if not apart:
             return draws
+        least = min(FEWEST_SAMPLES, count_of(draws))
         while self._buffer.ready and (
             missing := max(
                 count_of(draws) - count_of(kept) - 1, int(all(puts.has_failed(d.span) for d in apart))
             )
         ):
-            if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
+            is_long = count_of(apart) > MOST_SET_APART * count_of(draws)
+            if is_long and count_of(kept) >= least:
+                break
+            # Suspects are drawn first, and would hide for good the samples that can end their rest.
+            if not (more := self._buffer.draw(count_of(apart) if is_long else missing)):
                 break
             harmless, others = _set_apart(more, puts)
+            harmless, spare = split(harmless, missing) if is_long else (harmless, [])
+            self._buffer.give_back(spare)
             kept, apart = kept + harmless, apart + others
 
         def turn(draw: Draw) -> tuple[bool, int, bool, int]:
@@ -270,11 +277,11 @@ class Batcher:
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment
-        if turn(apart[0])[0]:  # its put is to wait, unless nothing else is here and nothing more will come
-            if count_of(kept) >= min(FEWEST_SAMPLES, count_of(draws)):
-                most = 0
-            elif not (assignment and assignment.samples.last_samples):
-                most, apart, kept = 0, apart + kept, []
+        is_resting, is_ending = turn(apart[0])[0], bool(assignment and assignment.samples.last_samples)
+        if (is_resting or not puts.has_control) and count_of(kept) >= least:
+            most = 0
+        elif is_resting and not is_ending:  # its put is to wait, unless nothing more will come
+            most, apart, kept = 0, apart + kept, []
         put = apart[0].span.put
         apart.sort(key=lambda draw: draw.span.put != put)
         first, rest, _ = _first_fit(apart, lambda samples, _: samples <= most)
@@ -283,7 +290,7 @@ class Batcher:
             company, fresh = split(fresh, 0 if kept else 1)
             kept, rest = kept + company, rest + fresh
         self._buffer.give_back(rest)
-        return first + kept
+        return [replace(draw, is_apart=puts.has_control or is_ending) for draw in first] + kept
 
     def _draw_more(
         self, size: int, fill: bool, random: Random, form: dict[str, bytes] | None = None
@@ -374,7 +381,7 @@ def _set_apart(draws: list[Draw], puts: FatalPuts) -> tuple[list[Draw], list[Dra
             continue
         for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):
             is_apart = is_suspect or count >= deaths.SERVED_APART
-            (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=is_apart))
+            (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=False))
     return usual, apart
 
 

@@ -83,7 +83,7 @@ class Draw:
     fresh: bool
     fresh_chance: float = 1.0
     replay_weight: float = field(default=1.0, kw_only=True)  # see replay_weights.py
-    is_apart: bool = False  # from any other that may have killed: see deaths.py
+    is_apart: bool = False  # from any other that may have killed, in a trial that counts: see deaths.py
     is_redone: bool = False  # its use is recorded, though it is not from the unseen buffer: see undone.py
     passed_over: int = 0  # batches, on the shortlist
 

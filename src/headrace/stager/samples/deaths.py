@@ -5,6 +5,10 @@ samples are served again as they come. Those that a second trainer dies with are
 tells them apart, and the one that a third dies with is dropped as `fatal`. Three is also the most that
 works: a launcher gives a trainer up when it has crashed four times in a row.
 
+Weights may kill too, whatever they are given. So that third death counts only in a *controlled* trial, one
+that was served after a gradient had been applied since the last death. And once four trainers have died with
+no gradient between, which no one sample does, the counts are wiped until there is a gradient again.
+
 It is trainers that are counted, since one that was only interrupted hangs up too, and comes back.
 """
 
@@ -13,7 +17,7 @@ from itertools import pairwise
 
 from headrace.core.messages.samples import MOST_DEATHS_NOTED, Death
 
-SERVED_APART, FATAL = 2, 3  # deaths
+SERVED_APART, FATAL, INDISCRIMINATE = 2, 3, 4  # deaths
 
 
 def noted(deaths: tuple[Death, ...], death: Death) -> tuple[Death, ...]:

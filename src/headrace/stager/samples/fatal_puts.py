@@ -46,6 +46,9 @@ class FatalPuts:
     def __init__(self) -> None:
         self._cases: dict[PutId, _Case] = {}
         self.named: dict[PutId, None] = {}  # those of which samples were dropped for deaths, the latest last
+        self.deaths_in_a_row = 0  # of trainers here, since a gradient was last applied
+        self.has_control = True  # a gradient has been, since the last death here or in a handover
+        self._last_dead = 0
 
     @property
     def has_cases(self) -> bool:
@@ -68,6 +71,8 @@ class FatalPuts:
 
     def note_other_death(self, draws: list[Draw], trainer: int) -> None:
         """Call it for each batch that a trainer has died with. It speaks for the puts that were not in it."""
+        self.deaths_in_a_row += trainer != self._last_dead
+        self.has_control, self._last_dead = False, trainer
         if any(case.tried_by == trainer for case in self._cases.values()):
             return
         held = {draw.span.put for draw in draws if draw.fresh}
@@ -88,7 +93,7 @@ class FatalPuts:
 
     def note_earlier_deaths(self, block: StoredBlock) -> _Case:
         """Those that came with a block in a handover."""
-        case = self._case_of(block.span.put)
+        case, self.has_control = self._case_of(block.span.put), False
         counts = (count for each in block.unseen for _, _, count in deaths.counts(block.deaths, *each))
         case.is_suspect |= max(counts, default=0) >= deaths.SERVED_APART
         return case
@@ -125,6 +130,7 @@ class FatalPuts:
             case.is_out &= case.on_trial is not None and draw.span.lo != case.on_trial.lo
 
     def note_applied(self, draws: list[Draw]) -> None:
+        self.deaths_in_a_row, self.has_control, self._last_dead = 0, True, 0
         for draw, _ in self._noted_in(draws):
             if not self.is_fatal(draw.block.span.put):
                 self._cases.pop(draw.block.span.put, None)

@@ -198,10 +198,15 @@ class ReplayBuffer(UnseenBuffer):
 
     def note_death(self, draws: list[Draw], trainer: int) -> None:
         """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
+        before = self.fatal_puts.deaths_in_a_row
         self.fatal_puts.note_other_death(draws, trainer)
+        is_indiscriminate = self.fatal_puts.deaths_in_a_row >= deaths.INDISCRIMINATE
+        if is_indiscriminate and before < deaths.INDISCRIMINATE:
+            self._acquit_all()
         for draw in sorted(draws, key=lambda draw: draw.lo):
             block = draw.block
-            _count_death(draw, trainer)
+            if draw.is_apart or not (draw.fresh and is_indiscriminate):
+                _count_death(draw, trainer)
             self.queue.note_death(block)
             if draw.fresh:
                 self.fatal_puts.note_death(draw)
@@ -216,6 +221,12 @@ class ReplayBuffer(UnseenBuffer):
                 self.undone.withhold(block)
         for put in dict.fromkeys(draw.block.span.put for draw in draws):
             self._drop_if_fatal(put)
+
+    def _acquit_all(self) -> None:
+        """The unseen samples. Their puts stay suspects, so the deaths still end if they are guilty."""
+        for block in self._unseen.blocks:
+            for lo, hi in block.unseen if block.deaths else ():
+                block.deaths = deaths.without(block.deaths, lo, hi)
 
     def _settle(self, draws: list[Draw]) -> list[Draw]:
         fresh = [draw for draw in draws if draw.fresh]
