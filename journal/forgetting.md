@@ -53,8 +53,11 @@ Saved files are not rewritten: they may be on other machines' disks.
   A put of a step that the rank has just forgotten now begins an incarnation.
 - **A run that was attached late missed the start,** since only a ring's opening told the leader of it. A later start's `forget` then left that start's samples in the attached run. A ring's first put now tells of it too.
 - **The checkpoint that it advised could go before the retrain began,** in 2 of 20 runs on crowded cores with a commit every second. The command now has the leader hold it, as a retrain does.
-- **N195 stays.** Naming all of a rank's lives *but* the later ones would need no table, but a later start's samples can reach a stager before the order that spares them, so sound ones would go.
+- **A rank's call cannot reach every start (N195).** Naming all of a rank's lives *but* the later ones would need no table, but a later start's samples can reach a stager before the order that spares them, so sound ones would go.
   Incarnations that rise with the start would end it, but 32 of their 62 bits count rewinds, and starts by hand have no number.
+  Nor can the call be refused, as it waits for nobody. So the leader counts the callers of each range of steps against the ranks that have had a start, and `status` and `audit` name the command until all have called.
+  They do so for good if the table has lost a start, or one is heard of after the call that may be earlier. That is a false alarm after a restart by hand, with no number; the other choice was to guess.
+  What stays is a call of which no rank's copy arrives: only the ranks knew its steps. A note beside the unread ring's could carry them, in Python and in C, but would go with the node too.
 
 The first two were found by reading. Two ranks on two feeders then put windows of a `domain` with particles, shared arrays, weights and `wants`, crashed, forgot 20 steps in their next start, and did one step again.
 The first run and one that was attached late each used 1,068 windows of those steps, all equal to NumPy's, and none with a forgotten state.

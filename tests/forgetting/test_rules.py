@@ -12,9 +12,17 @@ from headrace.core.samples import PutId, Span
 from headrace.core.stored.eras import Use
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.forget_notes import read_notes, write_note
-from headrace.core.stored.forgetting import Forgetting, Forgot, ForgottenSteps, LifeNews, Recanted
+from headrace.core.stored.forgetting import (
+    Forgetting,
+    Forgot,
+    ForgottenSteps,
+    LifeNews,
+    Recanted,
+    describe_unsure,
+)
 from headrace.core.stored.records import RankOpened
 from headrace.protocol.log.forgetting import ForgettingBook, RewindBook
+from headrace.protocol.log.log_state import FORGETTING_KEY, LogState
 from headrace.protocol.log.past import Chronicle
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
@@ -72,6 +80,75 @@ def test_a_ranks_call_covers_its_past_and_not_its_future(is_numbered):
     assert (
         named(book.orders, 0, own + 2) == named(book.orders, 0, later) == named(book.orders, 1, 9 << 40) == []
     )
+
+
+def unsure(book):
+    return [(each["member"], *each["steps"]) for each in book.figures()["unsure_forgets"]]
+
+
+def start(book, rank, number, life=None):
+    book.enter(LifeNews(starts=[(rank, life_of(rank, life or number), number)]), 1)
+
+
+def life_of(rank, number):
+    return (100 * rank + number) << 40
+
+
+def call(book, rank, life, size=0, rewinds=0):
+    book.enter(LifeNews(recanted=[Recanted(rank, life_of(rank, life) + rewinds, 10, 14, 14)]), 1, size)
+
+
+def test_steps_are_unsure_until_every_ranks_call_has_come():
+    book = ForgettingBook()
+    for rank in range(4):
+        start(book, rank, 1)
+    for rewinds in range(2):  # the same steps blow up twice
+        call(book, 2, 1, size=2, rewinds=rewinds)
+        assert unsure(book) == [(1, 10, 14)]
+        call(book, 3, 1, size=2, rewinds=rewinds)
+        call(book, 3, 1, size=2, rewinds=rewinds)  # a feeder's heir reads it again
+        assert unsure(book) == []
+
+
+@pytest.mark.parametrize(
+    ("own", "rank", "late", "life", "is_unsure"),
+    [
+        (2, 0, 1, 1, True),
+        (2, 1, 1, 1, True),
+        (2, 1, 2, 2, True),
+        (0, 0, 0, 1, True),
+        (2, 0, 3, 3, False),
+        (2, 1, 3, 3, False),
+        (0, 0, 0, 2, False),
+    ],
+)
+def test_a_start_that_is_heard_of_after_the_call_may_have_come_before_it(own, rank, late, life, is_unsure):
+    book = ForgettingBook()
+    start(book, 0, own, life=2)
+    call(book, 0, 2)
+    start(book, rank, late, life)
+    assert bool(unsure(book)) == is_unsure
+
+
+@pytest.mark.parametrize("why", ["too many starts", "an earlier release"])
+def test_unknown_starts_make_a_call_unsure_until_the_command_is_given(why, monkeypatch):
+    log_state = LogState()
+    if why == "too many starts":
+        monkeypatch.setattr("headrace.protocol.log.forgetting.MOST_STARTS", 1)
+    else:
+        keys = log_state.pack()
+        del keys[FORGETTING_KEY]
+        log_state = LogState.unpack(keys)
+    book = log_state.forgetting
+    start(book, 0, 1)
+    start(book, 0, 2)
+    call(book, 0, 2)
+    book.calls.note_reopening()
+    assert describe_unsure(book.figures()) == [("10 to 14", "`headrace forget RUN_DIR --steps 10-14`")]
+    book.obey(Forgetting.of(10, 13, [(0, 1, 1)]), 2)
+    assert unsure(book)
+    book.obey(Forgetting.of(10, 14, [(0, 1, 1)]), 2)
+    assert not unsure(book)
 
 
 def test_rewinds_are_told_by_member_also_through_a_new_feeder():

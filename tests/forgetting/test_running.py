@@ -1,6 +1,7 @@
 """Forgetting on a running system: from three languages, on a closed run, and across starts and jobs."""
 
 import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -79,6 +80,7 @@ def test_ranks_in_three_languages_forget_just_what_they_had_put(tmp_path, tmp_pa
     status = headrace.status(tmp_path / "run")
     assert status["samples"]["dropped"]["forgotten"] == 3 * 2 * (len(range(18, 26)) + len(range(41, 46)))
     assert [each["steps"] for each in status["rewinds"]] == [[15, 29], [35, 39], [49, 49]]
+    assert status["unsure_forgets"] == []
 
 
 def test_no_later_job_has_what_a_closed_run_or_a_later_start_has_forgotten(tmp_path):
@@ -95,6 +97,19 @@ def test_no_later_job_has_what_a_closed_run_or_a_later_start_has_forgotten(tmp_p
     assert seen == {(0, step, False) for step in {*range(26), *range(28, 40)} - {6, 8, 10}}
     assert headrace.status(directory)["rewinds"] == [{"member": 0, "steps": [28, 39]}]
     assert not any(each["bad"].any() or each["target/bad"].any() for each in headrace.SavedSamples(directory))
+
+
+def test_a_call_that_one_rank_lacks_is_reported_until_the_command_is_given(tmp_path):
+    directory, simulation = tmp_path / "run", "put(0, 20, 99); out.rank or out.forget(5, 9); out.close()"
+    job(tmp_path, simulation, ([[5, 9]], 2), ranks=2)
+    assert headrace.status(directory)["unsure_forgets"] == [{"member": None, "steps": [5, 9]}]
+    for verb in "status", "audit":
+        said = subprocess.run(
+            [sys.executable, "-m", "headrace", verb, directory], capture_output=True, text=True
+        )
+        assert "forget RUN_DIR --steps 5-9" in " ".join(said.stdout.split())
+    headrace.forget(directory, 5, 9)
+    assert headrace.status(directory)["unsure_forgets"] == []
 
 
 def test_the_guide(tmp_path):

@@ -19,11 +19,12 @@ class ForgettingDesk:
 
     def take_notes(self) -> None:
         """Call it before the term's first assignment."""
-        self.take(self._noted())
+        self.take(filter(self._log_state.forgetting.lacks, self._noted()))
 
     def take(self, orders: Iterable[Forgetting]) -> None:
         for order in orders:
-            if not self._log_state.closed and self._log_state.forgetting.lacks(order):
+            book = self._log_state.forgetting
+            if not self._log_state.closed and (book.lacks(order) or book.calls.covered_by(order)):
                 self._writer.step(Append(Forgotten(order)))
                 self._writer.step(FileSegment())
 

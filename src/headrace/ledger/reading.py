@@ -18,8 +18,7 @@ from headrace.core.settings.config import MB
 from headrace.core.settings.ensemble import describe_members
 from headrace.core.settings.run import Run
 from headrace.core.stored.checkpoints import describe_checkpoints
-from headrace.core.stored.eras import SampleSave, united
-from headrace.core.stored.forget_notes import read_notes
+from headrace.core.stored.eras import SampleSave
 from headrace.core.stored.records import (
     CommitPointer,
     Entry,
@@ -49,9 +48,14 @@ def read_records(run: Run, source: Source, exact: bool) -> Reading:
     """Read a run's status from its records. With `exact`, a ledger of any size is read whole."""
     reading = _read(run, source, exact)
     doubts = {"may_be_behind": source.may_be_behind, "superseded": source.is_superseded}
-    noted = [(order.first, order.last) for order in read_notes(run.directory)]
-    forgotten = [list(steps) for steps in united([*map(tuple, reading.status["forgotten_steps"]), *noted])]
-    return reading._replace(status=reading.status | doubts | {"forgotten_steps": forgotten})
+    return reading._replace(status=reading.status | doubts)
+
+
+def _with_notes(log_state: LogState, source: Source) -> LogState:
+    """As the next leader will have it, once it has taken the orders to forget that wait for it."""
+    for order in filter(log_state.forgetting.lacks, source.orders_to_forget()):
+        log_state.forgetting.obey(order, log_state.segments + 1)
+    return log_state
 
 
 def _read(run: Run, source: Source, exact: bool) -> Reading:
@@ -67,13 +71,13 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
-        status = _status_of_ledger(ledger) | _whole_log_state(entries).past_figures()
+        status = _status_of_ledger(ledger) | _with_notes(_whole_log_state(entries), source).past_figures()
         status["members"] = describe_members(run, rank_states(ledger.summary))
         return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, ledger)
     if (log_state := _recall_log_state(entries)) and not _hides_its_training(pointer, log_state):
         for account in log_state.accounts.values() if crashed else ():
             account.lost |= account.live
-        status = _status_of_log_state(log_state, metrics_history)
+        status = _status_of_log_state(_with_notes(log_state, source), metrics_history)
         status["max_block_ms"] = max([status["max_block_ms"], *(row.blocked_ms for row in source.overruns())])
         status["members"] = describe_members(run, log_state.attendance.ranks)
         return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, None)
@@ -89,7 +93,8 @@ def _hides_its_training(pointer: CommitPointer, log_state: LogState) -> bool:
 def read_past(source: Source) -> dict[str, Any]:
     """The keys of `status` that say what has been forgotten, and which copies the latest commit had."""
     entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
-    return _whole_log_state(entries).past_figures() | _copies(source.pointer or CommitPointer())
+    log_state = _with_notes(_whole_log_state(entries), source)
+    return log_state.past_figures() | _copies(source.pointer or CommitPointer())
 
 
 def _copies(pointer: CommitPointer) -> dict[str, Any]:

@@ -24,6 +24,8 @@ from headrace.core.settings.config import MB
 from headrace.core.settings.run import NO_LOCKS_FILE, Run, are_locks_seen, check_settled, is_held
 from headrace.core.stored import migrations
 from headrace.core.stored.archive import Archive, Manifest
+from headrace.core.stored.forget_notes import read_notes
+from headrace.core.stored.forgetting import Forgetting
 from headrace.core.stored.records import (
     SEGMENT_START_BYTES,
     Commit,
@@ -372,6 +374,10 @@ class Source:
 
     def overruns(self) -> list[Stalled]:
         return read_overruns(self._run.directory)
+
+    def orders_to_forget(self) -> list[Forgetting]:
+        """The command's, whether a leader has taken them or not."""
+        return read_notes(self._run.directory)
 
     def traces(self) -> dict[int, str]:
         return traced_feeders(self._run.directory)

@@ -13,6 +13,7 @@ from headrace.client.exits import Exits
 from headrace.core.settings.run import Run
 from headrace.core.stored.checkpoints import BEFORE_A_COMMIT, ROOM_FOR_A_COMMIT
 from headrace.core.stored.eras import describe_forgotten
+from headrace.core.stored.forgetting import describe_unsure
 from headrace.core.stored.records import Reason
 from headrace.core.stored.redundancy import describe_copies
 from headrace.protocol.run.drain import LAST_SAMPLES
@@ -381,6 +382,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     if forgotten := describe_forgotten(status):
         advice = "the model may unlearn them, so have the simulation put those steps again if they matter"
         yield Finding("forgotten", "steps forgotten", ", and ".join(forgotten), advice)
+    if unsure := describe_unsure(status):
+        named = few([steps for steps, _ in unsure])
+        evidence = f"some rank's `forget` of steps {named} has not come, or may have missed an earlier start"
+        yield Finding("unsure_forget", "forgetting incomplete", evidence, f"run {unsure[0][1]}")
     if errors := status.get("carry_over_errors"):
         yield Finding("carry_over", "saved samples incomplete", " ".join(errors).rstrip("."), "")
     if errors := status.get("box_errors"):
@@ -408,7 +413,8 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
     if run.since_opened.unread_start:
         evidence = "it closed before a feeder had read it, so whatever it put is lost, and in no count"
-        advice = "find it among the ledger's open ranges, and start feeders before ranks"
+        advice = "find it among the ledger's open ranges, and start feeders before ranks; if it called "
+        advice += "`forget`, run `headrace forget`"
         yield Finding("ranks", "a rank never read", evidence, advice)
     if run.finished:
         if run.exits and run.exits.simulation is not None and (evidence := _unclosed_ranks(run)):

@@ -5,8 +5,9 @@ ranges of a rank's incarnations. A rewind adds 1 to the incarnation, so one rang
 See journal/forgetting.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -79,6 +80,16 @@ class Forgot(Struct, frozen=True, array_like=True, gc=False):
     samples: Natural
     edition: Natural
     is_whole: bool  # it is judged from saved samples, for all stagers; or else is one stager's part
+
+
+def describe_unsure(status: Mapping[str, Any]) -> list[tuple[str, str]]:
+    """For each of the simulation's calls that may have missed samples: which steps, and the cure."""
+    found = []
+    for each in status.get("unsure_forgets", ()):
+        (first, last), member = each["steps"], each["member"]
+        option = "" if member is None else f" --member {member}"
+        found.append((f"{first} to {last}", f"`headrace forget RUN_DIR --steps {first}-{last}{option}`"))
+    return found
 
 
 class ForgottenSteps:

@@ -14,6 +14,7 @@ from headrace.core.columns import checksum
 from headrace.core.stored.eras import united
 from headrace.core.stored.forgetting import MOST_REWINDS, Forgetting, LifeNews, Lives, Recanted
 from headrace.core.stored.records import EventBatch
+from headrace.protocol.log.forget_calls import CallBook
 
 START = np.dtype([("rank", "<i4"), ("incarnation", "<i8"), ("number", "<i8")])
 MOST_STARTS = 1 << 16
@@ -59,6 +60,7 @@ class ForgettingBook(Struct, array_like=True):
     edition: int = 0  # names those. It is 0 while there is none.
     filed_by: int = 0  # the segment that has the latest
     starts: bytes = b""  # an array of START, oldest first
+    calls: CallBook = field(default_factory=CallBook)
 
     def lacks(self, order: Forgetting) -> bool:
         return not set(order.lives) <= set(self._like(order).lives)
@@ -71,24 +73,46 @@ class ForgettingBook(Struct, array_like=True):
             said = b"%d %d %d" % (self.edition, order.first, order.last)
             self.edition, self.filed_by = (checksum(said, order.packed) >> 2) + 1, segment
 
+    def obey(self, command: Forgetting, segment: int) -> None:
+        """The user's order, which has been worked out from the whole ledger."""
+        self.add(command, segment)
+        self.calls.note_command(command)
+
     def _like(self, order: Forgetting) -> Forgetting:
         like = (each for each in self.orders if (each.first, each.last) == (order.first, order.last))
         return next(like, Forgetting(order.first, order.last, b""))
 
-    def enter(self, news: LifeNews, segment: int) -> None:
+    def enter(self, news: LifeNews, segment: int, size: int = 0) -> None:
+        """`size` is the ranks of a member, in an ensemble."""
         if news.starts:
-            starts = self.starts + np.array(news.starts, START).tobytes()
-            self.starts = starts[-MOST_STARTS * START.itemsize :]
-        for call in news.recanted:
-            if call.first <= call.last:
-                self.add(Forgetting.of(call.first, call.last, self._lives_before(call)), segment)
+            self._enter_starts(news.starts)
+        for call in (call for call in news.recanted if call.first <= call.last):
+            lives, number = self._lives_before(call)
+            orders = [Forgetting.of(call.first, call.last, lives)]
             # The caller's own life may yet put the other steps, and soundly.
             if call.first <= (last := min(call.last, call.step)):
                 own = call.rank, call.incarnation, call.incarnation
-                self.add(Forgetting.of(call.first, last, [own]), segment)
+                orders.append(Forgetting.of(call.first, last, [own]))
+            is_again = self.calls.has_called(call) and any(map(self.lacks, orders))
+            self.calls.note_call(call, number, size, is_again)
+            for order in orders:
+                self.add(order, segment)
 
-    def _lives_before(self, call: Recanted) -> list[Lives]:
-        """Starts are in order by their numbers or, where those do not tell, as they were heard of."""
+    def _enter_starts(self, starts: list[tuple[int, int, int]]) -> None:
+        """A feeder's heir tells of its rings again."""
+        if self.calls.calls:
+            known, told = np.frombuffer(self.starts, START), np.array(starts, START)
+            starts = told[~np.isin(told["incarnation"], known["incarnation"])].tolist()
+        self.calls.note_starts(starts)
+        table = self.starts + np.array(starts, START).tobytes()
+        self.starts = table[-MOST_STARTS * START.itemsize :]
+        self.calls.lacks_starts |= len(self.starts) < len(table)
+
+    def _lives_before(self, call: Recanted) -> tuple[list[Lives], int]:
+        """Also the number of the caller's start.
+
+        Starts are in order by their numbers or, where those do not tell, as they were heard of.
+        """
         table = np.frombuffer(self.starts, START)
         starts = table[table["rank"] == call.rank].tolist()
         own = (at for at, each in enumerate(starts) if 0 <= call.incarnation - each[1] < MOST_REWINDS)
@@ -98,8 +122,8 @@ class ForgettingBook(Struct, array_like=True):
             (rank, began, began + MOST_REWINDS - 1)
             for at, (rank, began, its) in enumerate(starts)
             if (its < number if its and number and its != number else at < place)
-        ] + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation)
+        ] + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation), number
 
     def figures(self) -> dict[str, Any]:
         steps = united((each.first, each.last) for each in self.orders)
-        return {"forgotten_steps": [list(each) for each in steps]}
+        return {"forgotten_steps": [list(each) for each in steps]} | self.calls.figures()

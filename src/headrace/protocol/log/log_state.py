@@ -352,6 +352,8 @@ class LogState(Struct):
             log_state.attendance = migrations.decode(keys[ATTENDANCE_KEY], Attendance, written_in)
         if FORGETTING_KEY in keys:
             log_state.forgetting = migrations.decode(keys[FORGETTING_KEY], ForgettingBook, written_in)
+        else:  # a release that kept no starts
+            log_state.forgetting.calls.lacks_starts = True
         if written_in < migrations.NAMES_SAVES:
             past = log_state.past
             jobs = migrations.former_saves(past.saved_job, past.job - (not log_state.closed), past.files)
@@ -411,7 +413,7 @@ class LogState(Struct):
             case Version():
                 self._enter_version(entry)
             case Forgotten(order):
-                self.forgetting.add(order, self.segments + 1)
+                self.forgetting.obey(order, self.segments + 1)
             case Scored(report=report) if report:
                 self.reports = [*self.reports[1 - MAX_REPORTS :], report]
             case Commit(file, used_since=used_since):
@@ -427,6 +429,7 @@ class LogState(Struct):
             case PhaseChange(phase):
                 if self.closed and phase is Phase.RUNNING:
                     self.resumes += 1
+                    self.forgetting.calls.note_reopening()
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
@@ -468,7 +471,7 @@ class LogState(Struct):
         self.attendance.enter(batch)
         self.rewinds.enter(batch)
         if batch.lives:
-            self.forgetting.enter(batch.lives, self.segments + 1)
+            self.forgetting.enter(batch.lives, self.segments + 1, batch.ensemble[0])
         for put in batch.puts:
             if put[1] > self.furthest_step:
                 self.furthest_step = put[1]
