@@ -51,12 +51,12 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | The trainers' pace | The three mid-size cases gain 1.10 to 1.24, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built; [particles across ranks](particles-across-boxes.md#across-ranks-n100-designed-not-built) have a design. | [spanning](spanning.md), [from C](spanning-from-c.md) |
-| Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
+| Failures in the night | Fatal samples kill 9 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | The 500 ms | There is no call that puts many boxes, and no Fortran put of a component. Opening still waits for a slow file system (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 20 new seeds pass, but seed 13 fails G4 (N227), and once showed N203, which is not traced. Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
+| The outside check | 20 new seeds pass, but seed 13 fails G4 (N227), and once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
 | Size | `src/` has 103,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
@@ -86,7 +86,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [conda](conda.md) |
-| Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [excuses](excuses.md) |
+| Finding bugs | [drain-with-samples-left](drain-with-samples-left.md), [when-every-holder-dies](when-every-holder-dies.md), [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [excuses](excuses.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md), [slices-by-the-grid](slices-by-the-grid.md) |
 | Cuts among stagers | [hails](hails.md) |

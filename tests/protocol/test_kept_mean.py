@@ -2,7 +2,8 @@
 
 import pytest
 
-from headrace.core.messages import MeanWhole
+from headrace.core.messages import MeanWhole, Slice
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import story
 
 
@@ -17,6 +18,19 @@ def test_the_version_stands(homes, decided_after_s):
         run.train(4, within_s=10)
         assert run.site.truth.decided[version].decision == swap.pointer.decision and run.restores == []
         run.close_and_audit()
+
+
+def test_a_version_that_no_survivor_has_is_reported_as_undone():
+    with story(homes=(0, 1, 2), slices=3) as run:
+        hold = run.hold(Slice, lambda piece: piece.stage == MEAN, to="stager-2")
+        run.until("the mean is on its way", lambda: hold.caught)
+        swap, version = run.catch_decision(), run.version + 1
+        run.restart("stager-0", "stager-1", "trainer-0", "trainer-1")
+        swap.release()
+        run.train(3, within_s=30)
+        ledger = run.close_and_audit().ledger
+        assert [each.version for each in ledger.versions() if not each.survives] == [version]
+        assert run.restores == [version - 1] and ledger.totals()["dropped"]["rolled_back"]
 
 
 def test_a_mean_that_has_changed_since_is_not_applied():

@@ -33,3 +33,23 @@ def test_every_score_is_in_the_ledger_once_though_its_stager_dies_twice(homes, m
     }
     whole = {each.version: each.samples for each in scores if each.version in sorted(live)[:-1]}
     assert len(whole) > 1 and whole.items() <= live.items()
+
+
+def test_a_score_that_dies_with_its_node_is_in_no_figure():
+    with story(waits={"held_out_share": 0.3, "evaluate_every": 5}) as run:
+        version = run.next(EvalLoss, sender="trainer-1").message.version
+        run.restart("stager-1", "trainer-1")
+        run.wait(3)
+        (score,) = (
+            each for each in run.close_and_audit().ledger.held_out_losses() if each.version == version
+        )
+    made = [
+        (sum(len(part.span) for part in each.parts), each.loss)
+        for each in run.site.truth.evaluations
+        if each.version == version
+    ]
+    without_one = (made[:at] + made[at + 1 :] for at in range(len(made)))
+    assert (score.samples, pytest.approx(score.loss)) in [
+        (samples := sum(n for n, _ in rest), sum(n * loss for n, loss in rest) / samples)
+        for rest in without_one
+    ]

@@ -112,3 +112,19 @@ def test_they_go_to_and_fro_between_trainers_that_are_away_after_each_step(nodes
         run.until("the drain is over", has_drained, 30 * away_s)
         assert run.now - began > 2 * away_s
         assert "run_ended" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+@pytest.mark.parametrize(
+    ("terms", "why"),
+    [
+        ({"deadline_s": 1.0}, "the stop's time is up"),
+        ({"drain": False}, "the stop asked for no drain"),
+        ({}, ""),
+    ],
+)
+def test_the_leader_says_why_it_leaves_them_unseen(terms, why, capsys):
+    with story(homes=(0,), put_samples=24, step_s=0.1) as run:
+        run.stop(**terms)
+        run.until("it closes", lambda: run.pointer.phase is Phase.CLOSING, within_s=30)
+    said = [line.partition("unseen, as ")[2] for line in capsys.readouterr().out.splitlines()]
+    assert list(filter(None, said)) == [why] * bool(why)

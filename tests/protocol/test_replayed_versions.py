@@ -72,7 +72,9 @@ def test_what_is_kept_has_a_bound_and_only_the_versions_beyond_it_are_undone(hom
         run.train(5, within_s=20)
         assert run.restores == [10]
         lose_trainers(run)
-        run.close_and_audit()
+        ledger = run.close_and_audit().ledger
+        assert min(each.version for each in ledger.versions() if not each.survives) == 11
+        assert ledger.totals()["dropped"]["rolled_back"]
 
 
 def test_it_begins_from_a_restore_too():

@@ -276,6 +276,7 @@ class Shutdown:
             self._cut_off_at = now.awake
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
+        was_draining = self.phase is ShutdownPhase.DRAINING
         if self._must_save(now):
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
@@ -290,6 +291,8 @@ class Shutdown:
             if self.train_on:
                 text = "The stream has ended, and training goes on from the reservoirs"
                 effects += [Notice(logging.INFO, text), BeginTrainingOn()]
+        if was_draining and self.phase is not ShutdownPhase.DRAINING:
+            effects += self._tell_of_leftovers(now)
         if (
             self.phase is ShutdownPhase.SAVING
             and progress.saved  # I16: a run closes only at a version that is committed
@@ -299,6 +302,20 @@ class Shutdown:
                 effects += [Notice(logging.ERROR, text), CutTrainingOn()]
             effects += self._enter(Phase.CLOSING, now)
         return effects
+
+    def _tell_of_leftovers(self, now: Instant) -> list[ShutdownEffect]:
+        """The ledger will only say `run_ended`."""
+        statuses = (seen.status for seen in self._membership.awaited.values())
+        if not (unseen := sum(status.samples.unseen for status in statuses if status)):
+            return []
+        causes = {
+            "the trainers were waited for in vain": self._absences.has_given_up,
+            "the stop asked for no drain": not self._log_state.stop_drains,
+            "the stop's time is up": self._is_past_deadline(now) or self.may_undo(now),
+            "no new version has come for too long": self._must_save(now),
+        }
+        why = next((cause for cause, holds in causes.items() if holds), "they can reach no trainer")
+        return [Notice(logging.INFO, f"The drain ends with {unseen:,} samples unseen, as {why}")]
 
     def _has_drained(self, progress: ProgressChecked, now: Instant) -> bool:
         everybody_heard = self._log_state.count_ranks().opened >= self._config.simulation.ranks > 0
