@@ -41,13 +41,12 @@ class CallBook(Struct, array_like=True):
         """Each is a rank, an incarnation and a number, and is new."""
         self.ranks = _packed(BitMap.deserialize(self.ranks) | BitMap(rank for rank, _, _ in starts))
         for each in self.calls:
-            for rank, _, number in starts:
-                if rank not in range(*each.ranks) or 0 < each.number < number:
-                    continue
-                if rank not in BitMap.deserialize(each.callers):
-                    each.awaited = _packed(BitMap.deserialize(each.awaited) | BitMap([rank]))
-                elif not number or number != each.number:
-                    each.has_missed = True
+            ranks, callers = range(*each.ranks), BitMap.deserialize(each.callers)
+            late = [(rank, n) for rank, _, n in starts if rank in ranks and not 0 < each.number < n]
+            each.awaited = _packed(
+                BitMap.deserialize(each.awaited) | BitMap(rank for rank, _ in late) - callers
+            )
+            each.has_missed |= any(rank in callers and not 0 < n == each.number for rank, n in late)
 
     def has_called(self, call: Recanted) -> bool:
         """Whether its rank is on record as having named those steps before."""

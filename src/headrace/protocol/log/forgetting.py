@@ -101,8 +101,10 @@ class ForgettingBook(Struct, array_like=True):
     def _enter_starts(self, starts: list[tuple[int, int, int]]) -> None:
         """A feeder's heir tells of its rings again."""
         if self.calls.calls:
-            known, told = np.frombuffer(self.starts, START), np.array(starts, START)
-            starts = told[~np.isin(told["incarnation"], known["incarnation"])].tolist()
+            kept = np.frombuffer(self.starts, START)
+            is_near = (kept["rank"] >= min(starts)[0]) & (kept["rank"] <= max(starts)[0])
+            known = set(kept[is_near].tolist())
+            starts = [each for each in starts if each not in known]
         self.calls.note_starts(starts)
         table = self.starts + np.array(starts, START).tobytes()
         self.starts = table[-MOST_STARTS * START.itemsize :]
