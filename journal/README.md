@@ -51,7 +51,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | The trainers' pace | The three mid-size cases gain 1.10 to 1.24, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built; [particles across ranks](particles-across-boxes.md#across-ranks-n100-designed-not-built) have a design. | [spanning](spanning.md), [from C](spanning-from-c.md) |
-| Failures in the night | Fatal samples kill 9 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
+| Failures in the night | Fatal samples kill 9 or 10 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | The 500 ms | There is no call that puts many boxes, and no Fortran put of a component. Opening still waits for a slow file system (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |

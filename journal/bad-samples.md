@@ -91,5 +91,7 @@ In a drain with nothing to replay and nothing harmless left, a trial counts with
 
 Those 30 deaths also showed a stall. Suspects are drawn first, and the search for harmless samples ended after eight batches of them. With an empty reservoir a trainer was then served nothing, so no rest could end. The search now goes on until it has a batch.
 
+The controls cost a step that kills nothing: twelve stories on one to four stagers had 96 deaths with them, and 97 without. One run of the benchmark, on two crowded cores, had 10 deaths, no version undone and no sound sample dropped.
+
 **`poison_deaths` cannot be 4 by such a rule.** The first four deaths come in one round, before anything is known. To stop there, a put must be dropped on the word of one wave, with no trial. But one wave is also what a preemption, a bad driver or such weights look like, and its batches share many puts.
 The least for a verdict with controls is that wave and three trials, so 7, if one stager judged for all.
