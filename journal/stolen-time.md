@@ -64,8 +64,6 @@ Any change moves the draws, and so one seed's pace by about 4%. Only D, Q and Z 
 A second sum takes what has been timed, as in D, or what the links' queues imply, as in Q, whichever is longer. The drops on the machines mostly came before any had been timed.
 Each drop thus at least doubles the next sum's time, and a node that really is slow costs at most one second sum more than before. A cut link and a pause are found by other rules, as before.
 
-RACE2
-
 ## The lossy link (N84)
 
 We ranked each round's senders by their second slowest transit, as the leader heard them. The runs' records do not name the lossy node. We took the one that sent most segments again, after the one with the thin link.
