@@ -89,7 +89,9 @@ In the simulator, two spells of five deaths for each trainer cost 1 to 12 sound 
 
 In a drain with nothing to replay and nothing harmless left, a trial counts without a control, or the last sample could kill for ever. Weights that kill just then can still cost sound samples.
 
-Those 30 deaths also showed a stall. Suspects are drawn first, and the search for harmless samples ended after eight batches of them. With an empty reservoir a trainer was then served nothing, so no rest could end. The search now goes on until it has a batch.
+Those 30 deaths also ended in a stall for good. Resting suspects had filled the buffer, so the keep rate fell to nothing, and with nothing to replay no rest could end. A stager that is over half full, and has nothing else, now serves a resting suspect, in no trial.
+I first blamed the search for harmless samples, which ends after eight batches, and lifted that limit. The stall stayed, and no story needed it lifted, so it is back.
+If that put does kill, and there is nothing to replay, trainers now go on dying where they stood idle. That is loud, and ends with the first other samples or the drain.
 
 The controls cost a step that kills nothing: twelve stories on one to four stagers had 96 deaths with them, and 97 without. One run of the benchmark, on two crowded cores, had 10 deaths, no version undone and no sound sample dropped.
 

@@ -104,6 +104,17 @@ def test_weights_that_kill_again_and_again_cost_no_sample(homes, put_samples):
         assert not {"fatal", "fatal_put"} & run.close_and_audit().ledger.totals()["dropped"].keys()
 
 
+@pytest.mark.parametrize("unseen_mb", [0.25, 4.0])
+def test_the_suspects_that_such_weights_leave_do_not_stall_a_run_with_no_replays(unseen_mb):
+    """Only a gradient of other samples ends their rests. They fill the smaller buffer."""
+    options = {"staging": {"unseen_mb": unseen_mb}, "waits": {"replay_share": 0.0}}
+    with story(homes=(0,), put_samples=24, step_s=0.5, **options) as run:
+        with deadly_weights(run):
+            run.wait(15)
+        run.train(5, within_s=10)
+        assert not {"fatal", "fatal_put"} & run.close_and_audit().ledger.totals()["dropped"].keys()
+
+
 def test_samples_that_two_trainers_died_with_by_chance_are_all_used():
     with story(homes=(0, 0, 0), put_samples=2, step_s=0.5) as run:
         with poisoned(run) as (_, deaths):

@@ -8,6 +8,7 @@ from dataclasses import replace
 from random import Random
 
 from headrace.core.dealing import dealable
+from headrace.core.messages import HUNGRY_FILL
 from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
@@ -27,7 +28,7 @@ log = logging.getLogger(__name__)
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
 MIN_SCALE = 1 / 16
-MOST_SET_APART = 8  # batches, in the search for more harmless samples: a suspect may be most of the buffer
+MOST_SET_APART = 8  # batches, in the search for harmless samples: a suspect put may be most of the buffer
 # Times a batch's usual time. With 1, a loop that stops by it could never show that batches now take longer.
 LATEST = 1.05
 
@@ -254,21 +255,15 @@ class Batcher:
         kept, apart = _set_apart(draws, puts)
         if not apart:
             return draws
-        least = min(FEWEST_SAMPLES, count_of(draws))
+        is_full = self._buffer.fill > HUNGRY_FILL  # before the search, which empties it for a moment
         while self._buffer.ready and (
             missing := max(
                 count_of(draws) - count_of(kept) - 1, int(all(puts.has_failed(d.span) for d in apart))
             )
         ):
-            is_long = count_of(apart) > MOST_SET_APART * count_of(draws)
-            if is_long and count_of(kept) >= least:
-                break
-            # Suspects are drawn first, and would hide for good the samples that can end their rest.
-            if not (more := self._buffer.draw(count_of(apart) if is_long else missing)):
+            if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
                 break
             harmless, others = _set_apart(more, puts)
-            harmless, spare = split(harmless, missing) if is_long else (harmless, [])
-            self._buffer.give_back(spare)
             kept, apart = kept + harmless, apart + others
 
         def turn(draw: Draw) -> tuple[bool, int, bool, int]:
@@ -278,9 +273,10 @@ class Batcher:
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment
         is_resting, is_ending = turn(apart[0])[0], bool(assignment and assignment.samples.last_samples)
-        if (is_resting or not puts.has_control) and count_of(kept) >= least:
+        if (is_resting or not puts.has_control) and count_of(kept) >= min(FEWEST_SAMPLES, count_of(draws)):
             most = 0
-        elif is_resting and not is_ending:  # its put is to wait, unless nothing more will come
+        # Its put is to wait, unless nothing more will come. A full buffer takes the keep rate to nothing.
+        elif is_resting and not (is_ending or is_full):
             most, apart, kept = 0, apart + kept, []
         put = apart[0].span.put
         apart.sort(key=lambda draw: draw.span.put != put)
