@@ -1,7 +1,7 @@
 # Stolen time
 
 **Problem.** [Among 448 machines](where-the-time-goes.md) whose hosts took their cores away, a trainer kept 0.37 of the ideal pace with 1 M parameters, and 0.65 with 6 M (N90). Training stood still for up to 4.5 s with no fault (N58).
-Could the leader choose better whom to wait for? **Only a little.** It now lets a sum finish before it looks for a slow node, which gains about 4% in a model. With hindsight, and at no cost, the best choice would have gained 15%.
+Could the leader choose better whom to wait for? **Only a little.** A large grid now lets a sum finish before it leaves a slow node out, which gains 6% at 1 M in a model, and nothing at 6 M. On the machines, the best choice of gradients would have gained 15%, with hindsight and at no cost.
 
 ## What the machines' records show
 
@@ -60,9 +60,31 @@ That run dropped no plan for a slow stager, and took five minutes. With 96 nodes
 
 Any change moves the draws, and so one seed's pace by about 4%. Only D, Q and Z stand out from that. Twelve seeds were begun, but many runs of the first three did not end in the time allowed.
 
-**The rule.** A plan that is being summed is not searched for slow stagers until it has had as long as a second sum would take, and as long again as the round has wasted (`Waiting.left_alone_until`).
-A second sum takes what has been timed, as in D, or what the links' queues imply, as in Q, whichever is longer. The drops on the machines mostly came before any had been timed.
-Each drop thus at least doubles the next sum's time, and a node that really is slow costs at most one second sum more than before. A cut link and a pause are found by other rules, as before.
+### The second race
+
+The drops on the machines mostly came before any second sum had been timed. So G joins D and Q: nobody is judged until the sum has had the longer of their two times, plus what the round has wasted.
+It ran on new seeds, and in other weathers. Runs that did not end in the time allowed are left out, with their pairs.
+
+| Pace over that before: mean (least to most) | Seeds | G | The rule |
+|---|---|---|---|
+| 96 nodes, 1 M, stolen time | 14 | 1.04 (0.95 to 1.14) | **1.06** (0.97 to 1.16) |
+| 72 nodes, 6 M and 2.5 s of compute, stolen time, seven versions | 6 | **0.95** (0.84 to 1.01) | 1.00 in each |
+| 72 nodes, 1 M: a thin link, a lossy one and a pause every 2 s | 4 | 0.98 (0.90 to 1.04) | 0.99 (0.97 to 1.00) |
+| 72 nodes, 25 M: one link falls to a twentieth | 3 | 1.08 (1.00 to 1.23) | 1.00 in each |
+| 72 nodes, 1 M: the leader is killed | 1 | 1.00 | 1.00 |
+| 8 nodes, 1 M, those three faults (G with B) | 3 | **0.89** (0.86 to 0.94) | It does not apply |
+| 8 nodes, 25 M, likewise | 3 | 0.92 (0.79 to 1.15) | It does not apply |
+
+G lost at 6 M, even in runs where no plan was dropped either way. Presumably it found the slow machines later, since a judgement in mid-round also counts towards their debts. And among 8 nodes one that looks slow usually is.
+Adding K to G, or bearing silences for twice as long (S), gained nothing that stood out.
+
+**The rule.** Stagers are judged as often as before. But among more than 64, one that is found slow is sidelined only once the round is decided, as long as the sum may still finish (`Waiting.left_alone_until`).
+It may until it has had as long as a second sum would take, plus what the round has wasted. So each drop about doubles the next sum's time, and a node that really is slow costs one more second sum's time. Cuts and pauses are found by other rules.
+
+In the first row it dropped 0.6 plans a run for slow stagers, against 3.6. A run's longest gap was 1,237 ms on average, against 1,489, and the worst was 1,585 against 2,504.
+The rule was written after G had run on these seeds, and nothing in it was fitted to them. These are a run's first versions, where the machines had most drops, so a long run gains less.
+
+**N235 stays open.** B gains no pace, and it moves every seed with more than four stagers. With it, `test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up[2]` has five contributors for six. We did not trace that.
 
 ## The lossy link (N84)
 
@@ -97,4 +119,5 @@ The 448 cost 611 core-hours, so 512 would cost about 700, and 171 were left. Tho
 - That theft comes as pauses. Under 2% of even the worst machines' time did.
 - That more stragglers should be sidelined, since the round waits 260 ms for them. The next ones are nearly as late, and which is last changes with each round.
 - That A, which had been written for N58, would be enough. It spares only second sums, and in the model most drops are a round's first.
-- That finding all the slow ones in one verdict would end the cascade. The next ones are not slow until the second sum makes them so.
+- That not to judge in mid-round is the same as not to act on it. G lost 5% at 6 M.
+- That finding all the slow ones in one verdict would end the cascade. It still dropped 2.8 plans a run.
