@@ -84,6 +84,8 @@ It may until it has had as long as a second sum would take, plus what the round 
 In the first row it dropped 0.6 plans a run for slow stagers, against 3.6. A run's longest gap was 1,237 ms on average, against 1,489, and the worst was 1,585 against 2,504.
 The rule was written after G had run on these seeds, and nothing in it was fitted to them. These are a run's first versions, where the machines had most drops, so a long run gains less.
 
+Two frozen cases ran once with the rule, and not again without it. `thin_512_pause_2` kept 0.851 of a plain loop's pace (0.858 when last run; target 0.76). `percent_512_1m` kept 0.964 of the pace of 8 calm nodes (0.929; target 0.92).
+
 **N235 stays open.** B gains no pace, and it moves every seed with more than four stagers. With it, `test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up[2]` has five contributors for six. We did not trace that.
 
 ## The lossy link (N84)
