@@ -144,6 +144,25 @@ def test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do(
     assert stands_for[5] / 5 == pytest.approx(steps, rel=0.2 if steps_late else 0.15)
 
 
+@pytest.mark.parametrize(("target_after", "boxes", "copies"), [(None, 4, 4.5), (1, 20, 50)])
+def test_chances_are_true_if_the_ring_is_empty_after_each_step_that_it_cuts(
+    make_world, target_after, boxes, copies
+):
+    """With the feeder a step late, the step after a cut fits. Up to half were lost, at a chance of 1."""
+    out, drain = drained(make_world(f"[simulation]\nring_mb = {copies * 17 / 1024}"))
+    out.declare("mesh", tile=(16 * KB,), target_after=target_after)
+    sent, stands_for, steps = [], 0.0, range(20, 180)
+    for step in range(steps.stop + 1):
+        for box in range(boxes):
+            out.put(step, "mesh", origin=(box,), u=np.ones(16 * KB, "u1"))
+        sent, unanswered = drain.blocks(), sent
+        stands_for += sum(1 / block.chance for block in sent if block.span.put.step in steps)
+        for block in unanswered:
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for == pytest.approx(boxes * len(steps), rel=0.1)
+
+
 @pytest.mark.parametrize("order", [("plain", "paired"), ("paired", "plain")])
 def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(make_world, order):
     (out, drain), sent = drained(make_world("[simulation]\nring_mb = 0.1171875")), Counter()

@@ -104,9 +104,9 @@ void hr_end_draws_step(Draws *draws, const Budget *budget, Writer *writer) {
 }
 
 /* The share of the kind's load that would fit now, and what lacks for the rest. */
-static Odds fitting(Draws *draws, const KindDraws *kind, const Writer *writer) {
+static Odds fitting(Draws *draws, const KindDraws *kind, const Writer *writer, bool heeds_time) {
     const StepNeeds *load = &kind->load;
-    double of_time = load->puts > 1 ? share_of(&load->time, kind, load->spare_s, 0, TIME_FILL) : 1;
+    double of_time = heeds_time && load->puts > 1 ? share_of(&load->time, kind, load->spare_s, 0, TIME_FILL) : 1;
     double of_room = share_of(&load->room, kind, (double)writer->extents.capacity, draws->room.would_hold, RING_FILL);
     double of_slots = share_of(&load->slots, kind, RING_SLOTS, draws->slots.would_hold, RING_FILL * 2 / 3);
     draws->is_crowded |= of_slots < 1 && hr_slots_for_puts(writer) < 3 * load->puts;
@@ -134,7 +134,9 @@ void hr_begin_kind(Draws *draws, KindDraws *kind, const headrace_declaration *de
     }
     budget->expected_puts = MAX(budget->expected_puts, kind->load.puts);
     bool was_short = kind->now.share < 1;
-    Odds odds = was_short || kind->load.was_cut ? fitting(draws, kind, writer) : (Odds){1, CUT_DEADLINE};
+    bool is_short = was_short || kind->load.was_cut;
+    kind->wary_steps = kind->load.was_cut ? SHARE_STEPS : MAX(0, kind->wary_steps - 1);
+    Odds odds = is_short || kind->wary_steps ? fitting(draws, kind, writer, is_short) : (Odds){1, CUT_DEADLINE};
     if (odds.share == 1 && was_short && kind->easy_steps >= SHARE_STEPS) forget_shortage(kind, 0);
     kind->now = kind->past[++kind->steps % SHARE_STEPS] = odds;
     for (int at = 0; at < SHARE_STEPS; at++)

@@ -43,7 +43,7 @@ typedef struct KindDraws {
     int64_t later_steps, span;
     bool is_whole, is_one_piece, is_spared, is_common, takes_turns;
     Odds now, past[SHARE_STEPS];
-    int64_t steps, easy_steps;
+    int64_t steps, wary_steps, easy_steps;
     StepNeeds load;
     double work_s, measured_s, turn;
     Asked asked;

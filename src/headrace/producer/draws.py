@@ -140,6 +140,8 @@ class KindDraws(Struct, gc=False):
     work_s: float = 0.0  # what a byte of `work` has lately taken
     measured_s: float = 0.0  # what all the copies took that showed this
     steps: int = 0
+    # A step that was cut leaves little in the ring, so the shortage may show again only a step or two later.
+    wary_steps: int = 0  # for which the ring is still looked at
     easy_steps: int = STEPS  # with a share of 1, since a shortage was last forgotten early
     fitted: NDArray[np.float64] = field(default_factory=lambda: np.ones((2, STEPS)))  # in time; in the ring
     puts: int = 0
@@ -278,8 +280,11 @@ class Draws:
         kind.begin_step()
         if load := kind.load:
             self._budget.expected_puts = max(self._budget.expected_puts, load.puts)
+            kind.wary_steps = STEPS if load.was_cut else max(0, kind.wary_steps - 1)
             if load.was_cut or kind.share < 1:
                 kind.set_share(*self._fitting(kind, load))
+            elif kind.wary_steps and (in_ring := self._fitting(kind, load)[1]) < 1:
+                kind.set_share(1.0, in_ring)
         kind.turn, self._turn = self._turn, self._turn + turns * kind.share
         self.present[name] = kind
         return kind
