@@ -66,3 +66,37 @@ The libraries' odds of time are those of the drawn order. A put that has its tur
 `Ledger.bias()` counts every `deadline` drop against its rank and kind. The documents called the weighted estimate exact, and now say what it leaves out.
 
 The plugin differed. It gave each box the share of the step's boxes that it had gathered, however the others were lost. So the first few boxes of a step that ran out stood for the whole domain. It now gives at least the odds of its turns and halvings.
+
+## A ring that is empty after each cut (N99)
+
+**How it showed.** I swept the Python rank over rings of 1.6 to 9.5 copies of a box, one or four boxes, pairs and windows, and a feeder 0 to 2 steps late, for 400 steps on a clock that stands still.
+In seven of the cells the sum of 1 / `chance` was just the part that arrived, and less than 1. So every chance was 1 while up to three quarters were lost. Twenty paired boxes did the same, which is no matter of a few copies.
+
+**The cause.** A share was worked out only in the step after a cut. But a step that is cut takes nothing, so the ring is nearly empty then, and all fits. In the next step the ring was full again, and nobody looked.
+
+**Now** a kind looks at the ring for eight steps after any cut, in Python and C. Each cell is the sum, and then the part that arrived, over 300 steps with the feeder one step late unless it says otherwise.
+
+| Load, and the ring in copies of a box | Before | **Eight steps after a cut** | Also after any share below 1 | That, and a draw for each span |
+|---|---|---|---|---|
+| Four boxes, 4.5 (400 steps) | 0.50, 0.50 | 1.00, 0.42 | | |
+| 20 pairs, 42 | 0.40, 0.40 | 0.99, 0.48 | 0.99, 0.48 | 0.99, 0.34 |
+| 20 pairs, 50 | 0.67, 0.67 | 0.99, 0.57 | 0.99, 0.57 | 1.00, 0.41 |
+| Four pairs, 9.5 | 0.50, 0.50 | 0.96, 0.46 | 0.96, 0.46 | 0.96, 0.31 |
+| Four pairs, 4.5 | 0.72, 0.13 | 0.72, 0.13 | 0.72, 0.13 | 0.86, 0.10 |
+| One array, 1.6 | 0.50, 0.50 | 0.70, 0.38 | 0.70, 0.38 | 0.70, 0.38 |
+| One pair, 2.4 | 0.33, 0.33 | 0.39, 0.19 | 0.50, 0.17 | 0.77, 0.16 |
+| One pair, 3.5, two steps late | 0.50, 0.29 | 0.51, 0.29 | 0.51, 0.29 | 0.57, 0.19 |
+
+**Cost.** A lone array or pair keeps a quarter to two fifths less, and its chance is still wrong. The last column makes none of the wrong rows right, and keeps a third less of those that were.
+
+**What is left** is the rows with a few copies. Paired boxes draw apart, so more win together than fit; and a stretch of four spans needs more copies than one pair does. Four boxes paired two steps apart, behind a feeder two steps late, had 0.13 in a ring of 2.4 and 0.75 in one of 9.5. Windows of two had 0.71 there.
+A true chance needs a draw whose winners are sure of room, and a rank cannot know when its feeder will give room back.
+
+**Why it does not say "unknown".** I found no sound way.
+
+| Way | Against it |
+|---|---|
+| `chance` is NaN, or raises | The documented loss divides by it. Training would stop for as long as the overload lasts, where now one rank's samples weigh too little. |
+| A flag beside the number | The number stays wrong, and the stagers thin and replay by it. The flag would lack where it matters most: a put that is cut has no sample to carry it, and samples that left before a cut cannot be told of it. |
+
+The ledger does count every such drop, by rank and kind, as [bias](../docs/ledger.md#bias).

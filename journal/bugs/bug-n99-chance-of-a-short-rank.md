@@ -10,6 +10,6 @@
 
 **Cost.** A lumpy overload keeps about half as many samples.
 
-**What is left.** A ring that holds only a few copies of a paired array still cuts puts that have won.
+**What is left.** A ring that holds only a few copies of an array still [cuts puts that have won](../true-chances.md#a-ring-that-is-empty-after-each-cut-n99).
 
 **Test.** `test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do`, for Python and C.
