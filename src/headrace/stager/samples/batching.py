@@ -8,6 +8,7 @@ from dataclasses import replace
 from random import Random
 
 from headrace.core.dealing import dealable
+from headrace.core.messages import HUNGRY_FILL
 from headrace.core.settings.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
@@ -254,6 +255,7 @@ class Batcher:
         kept, apart = _set_apart(draws, puts)
         if not apart:
             return draws
+        is_full = self._buffer.fill > HUNGRY_FILL  # before the search, which empties it for a moment
         while self._buffer.ready and (
             missing := max(
                 count_of(draws) - count_of(kept) - 1, int(all(puts.has_failed(d.span) for d in apart))
@@ -270,11 +272,12 @@ class Batcher:
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment
-        if turn(apart[0])[0]:  # its put is to wait, unless nothing else is here and nothing more will come
-            if count_of(kept) >= min(FEWEST_SAMPLES, count_of(draws)):
-                most = 0
-            elif not (assignment and assignment.samples.last_samples):
-                most, apart, kept = 0, apart + kept, []
+        is_resting, is_ending = turn(apart[0])[0], bool(assignment and assignment.samples.last_samples)
+        if (is_resting or not puts.has_control) and count_of(kept) >= min(FEWEST_SAMPLES, count_of(draws)):
+            most = 0
+        # Its put is to wait, unless nothing more will come. A full buffer takes the keep rate to nothing.
+        elif is_resting and not (is_ending or is_full):
+            most, apart, kept = 0, apart + kept, []
         put = apart[0].span.put
         apart.sort(key=lambda draw: draw.span.put != put)
         first, rest, _ = _first_fit(apart, lambda samples, _: samples <= most)
@@ -283,7 +286,7 @@ class Batcher:
             company, fresh = split(fresh, 0 if kept else 1)
             kept, rest = kept + company, rest + fresh
         self._buffer.give_back(rest)
-        return first + kept
+        return [replace(draw, is_apart=puts.has_control or is_ending) for draw in first] + kept
 
     def _draw_more(
         self, size: int, fill: bool, random: Random, form: dict[str, bytes] | None = None
@@ -374,7 +377,7 @@ def _set_apart(draws: list[Draw], puts: FatalPuts) -> tuple[list[Draw], list[Dra
             continue
         for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):
             is_apart = is_suspect or count >= deaths.SERVED_APART
-            (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=is_apart))
+            (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=False))
     return usual, apart
 
 
