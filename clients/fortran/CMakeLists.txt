@@ -20,4 +20,4 @@ target_include_directories(headrace_fortran PUBLIC $<BUILD_INTERFACE:${modules}>
 target_link_libraries(headrace_fortran PUBLIC headrace)
 install(DIRECTORY ${modules}/ TYPE INCLUDE)
 headrace_install(headrace_fortran headrace-fortran "The Fortran module of Headrace" headrace)
-set_target_properties(headrace_fortran PROPERTIES SOVERSION 2)  # it changes with the module's types and arguments
+set_target_properties(headrace_fortran PROPERTIES SOVERSION 3)  # it changes with the module's types and arguments
