@@ -148,14 +148,14 @@ def test_the_chances_of_a_large_array_among_small_boxes_add_up_as_theirs_do(
 def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(make_world, order):
     (out, drain), sent = drained(make_world("[simulation]\nring_mb = 0.1171875")), Counter()
     out.declare("paired", bunch=100, target_after=1, match="@row")
-    for step in range(1000):
+    for step in range(4000):  # over a thousand, chance alone took the pairs to the bound
         for kind in order:
             out.put(step, kind, x=np.ones((100, 540), "u1"))
         for block in drain.blocks():
             sent[block.span.put.kind] += len(block.span) / block.span.put.count
             block.put.answered(block, 5, taken=True)
         drain()
-    assert 80 < min(sent.values()) <= max(sent.values()) < 0.67 / 0.45 * min(sent.values())
+    assert 4 * 80 < min(sent.values()) <= max(sent.values()) < 0.67 / 0.45 * min(sent.values())
 
 
 def test_all_is_kept_again_as_soon_as_a_feeder_is_back(make_world):
