@@ -188,3 +188,33 @@ On a machine that was partly busy the first stage took 7.5 minutes and the secon
 **Three tests failed only with five times as many busy processes as cores:** the ARM conformance tests (a share of 136 for 200 ± 50), a held-out run whose drain took over 120 s, and a mesh run that was `thinned`. None was changed.
 
 **Two new tests were wrong.** A list of the files on a feeder's machine lacked the empty folder of a rank's notes. And the tiny `recover` retrained from the best checkpoint, in a run so short that none may have a score; it now retrains from scratch.
+
+## A search for unsteady tests, before they fail
+
+One failure among 8,200 tests is enough to fail CI, so we looked for such tests in three ways. They were the tests of ranks, feeders and links, of the command, `watch` and etcd, and those pure ones that have threads.
+
+- **Stalls.** A script stopped each of the tests' processes for 10 to 120 ms, about every 2 s, with 11 workers on 5 cores. Of 2,138 tests 9 failed. The newest tests of links ran 40 times each, with a stall of up to 60 ms every 80 ms, and none failed.
+- **Late threads.** Each of a rank's errands began 0.7 s late. Of 246 tests 18 failed.
+- **Margins.** A pytest plugin noted by how much each `<`, `>` and `approx` in an assertion held. Over 5 to 12 runs, the mean margin over its standard deviation shows a test that fails once in a thousand runs, which repeating it would not. This was the cheapest of the three.
+
+No fault was the product's, and no bound was widened.
+
+| Test | Cause | How it was shown | Cure |
+|---|---|---|---|
+| `test_outlasting.py`, which saw `RankClosed` twice in CI | The old feeder shared the test's loop, and closing a host cancels no timer. So it lived on, dialled its keeper again and wrote the ending too. A real feeder's loop ends with it. | It passed 60 times with stalls. With 1.2 s more before the look, all five cases failed, and the second row was the closed feeder's. | That feeder has its own loop. The test waits for its heir's row, which must come once. A repeat by an heir is normal, and the ledger only sets the same ending again. |
+| 18 cases that read a rank's note, in `tests/producer` and `test_ended_before.py` | A call waits only 40 ms for the thread that reads or writes a note. | Late threads | They wait for the note, or for those threads to end. |
+| A pair and a plain kind, in `test_room.py` | Unseeded draws. The pairs' count was 148, give or take 8.5, and had to exceed 120. CI runs it six times, so we estimate one failure in 100 to 300 runs. | Margins | It has 4,000 steps for 1,000: 591, give or take 17, against 479. |
+| A feeder's death, in `tests/meshes/test_running.py` | Its wait for the new feeder's work was off by one step, so the old one's work satisfied it. The ranks could end with no feeder. | Stalls | It waits for a later step of both ranks. |
+| Two tests there, and that of windows | A trainer that is 30 s behind has its samples thinned. | Stalls | `stock = "memory"` |
+| Three runs, in `tests/fanout/test_running.py` | A run whose keep rate has fallen does not lag within 40 steps. | Stalls | It stays paused until the feeder says that it lags. |
+| Three tests in `test_gateway.py` | They took a swap to succeed, but one that misses its deadline, of 0.4 s at first, has no known outcome. | One waited in vain, and etcd had not applied its swap. We infer the deadline. | They have no deadline. |
+| `test_thin_links.py` | Its process left the router's namespace, which only NumPy's idle threads then kept alive. | It failed every time with `OMP_NUM_THREADS=1`. | It holds that namespace open. |
+| Property tests | Hypothesis drew new examples in each run, and most had its deadline of 200 ms. | By reading | One profile fixes the examples, and has no deadline. |
+| Tests of models | Their first weights depended on chance, and on the tests before. | By reading | PyTorch and NumPy are seeded before each test. |
+
+Two of the nine failures were the script's own: it woke or stopped a rank that was to stop itself, we infer, and `test_insiders.py` ran beyond the 300 s that we allowed a test.
+
+What is left to chance:
+
+- `heavy whole fields` in `tests/puts` has a skewed sum under a bound of five standard deviations. By 2 million simulated draws it fails once in 12,000 runs, for each client. Its draws follow the incarnation, which a C rank takes from the kernel.
+- Most tests of real ranks want nothing dropped, so a stall of 400 ms inside a put can still fail them.
