@@ -197,7 +197,7 @@ One failure among 8,200 tests is enough to fail CI, so we looked for such tests 
 - **Late threads.** Each of a rank's errands began 0.7 s late. Of 246 tests 18 failed.
 - **Margins.** A pytest plugin noted by how much each `<`, `>` and `approx` in an assertion held. Over 5 to 12 runs, the mean margin over its standard deviation shows a test that fails once in a thousand runs, which repeating it would not. This was the cheapest of the three.
 
-No fault was the product's, and no bound was widened.
+No bound was widened. One fault was the product's, and is told after the table.
 
 | Test | Cause | How it was shown | Cure |
 |---|---|---|---|
@@ -211,6 +211,10 @@ No fault was the product's, and no bound was widened.
 | `test_thin_links.py` | Its process left the router's namespace, which only NumPy's idle threads then kept alive. | It failed every time with `OMP_NUM_THREADS=1`. | It holds that namespace open. |
 | Property tests | Hypothesis drew new examples in each run, and most had its deadline of 200 ms. | By reading | One profile fixes the examples, and has no deadline. |
 | Tests of models | Their first weights depended on chance, and on the tests before. | By reading | PyTorch and NumPy are seeded before each test. |
+
+With 1,500 examples each in place of 100, one property test failed, and was right. Under `staging.memory_mb`, the held-out buffer could grow into room that the batches needed,
+so a sample within 2% of the largest allowed took the node's budget past the setting: by 6 MB of 2,949 in that example. The buffer now leaves the batches their room beside the other buffers' least share.
+Of 30,000 draws, most of them with the largest sample, 340 broke the bound before, and none does now.
 
 Two of the nine failures were the script's own: it woke or stopped a rank that was to stop itself, we infer, and `test_insiders.py` ran beyond the 300 s that we allowed a test.
 

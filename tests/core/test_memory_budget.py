@@ -1,7 +1,7 @@
 """One setting covers a node: whatever it is divided into adds up to no more."""
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from headrace.core.settings.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
@@ -109,6 +109,7 @@ def test_a_full_buffers_blocks_fit_in_the_node_with_their_objects(data_bytes, un
     assert 80 * MB < blocks * (data_bytes + 2700) < 200 * MB - PROCESS_BYTES
 
 
+@example(2949, 2, 4, 1.0)  # the held-out samples took room that the batches needed
 @given(st.integers(160, 100_000), st.sampled_from([0, 2, 500]), st.integers(1, 8), st.floats(0.05, 1))
 def test_a_sample_that_is_let_in_fits_in_every_buffer_and_batch(memory_mb, unseen_mb, trainers, share):
     staging = StagingSettings(unseen_mb=unseen_mb, memory_mb=memory_mb)

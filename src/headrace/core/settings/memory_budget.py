@@ -172,7 +172,9 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     left -= PASSING_SAMPLES * sample + sum(max(0.0, sample - size) for size in sizes if size)
     least_open = SAMPLE_OVERHEAD * max(LEAST_SAMPLE_BYTES, open_buffers * sample)
     if not staging.held_out_mb:
-        spare_share = HELD_OUT_SHARE * (left - least_open - _least_batch_bytes(models)) / SAMPLE_OVERHEAD
+        least_batch = _least_batch_bytes(models)  # which must still fit beside the buffers' least share
+        needed = max(least_open + least_batch, least_batch / (1 - LEAST_BUFFER_SHARE))
+        spare_share = HELD_OUT_SHARE * (left - needed) / SAMPLE_OVERHEAD
         more = max(0.0, min(models.held_out_bytes - held_out, spare_share))
         held_out += more
         settled, left = settled + SAMPLE_OVERHEAD * more, left - SAMPLE_OVERHEAD * more
