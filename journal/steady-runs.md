@@ -14,6 +14,20 @@ One test that fails by chance fails the whole suite, so the tests that start who
 Two other failures of one whole run had been mended already: [chances of 0.989](leaders-order.md#a-later-fault-of-telling-first), and H5's plant, [which needed a long run](last-checks.md#a-second-reading-of-the-changed-judges-and-tests).
 In one record of 421 steps that plant now leaves 2.4 stretches, slack included, where 7.5 are due.
 
+## The repeats
+
+| Tests | Runs | Failed |
+|---|---|---|
+| Seeds 4, 6 and 20 of the outside check, the aimed faults, the spoilt records, and the replays on a running system | 8 each | 0 |
+| Seed 3 | 8 | 1 |
+| The new tiny benchmarks, and the tests of memory, traces and giving up | 7 to 9 each | 0 |
+| Most other files that start runs, Slurm's among them | 1 or 2 | 0 |
+
+So few runs cannot rule out a failure in fifty.
+
+**Seed 3 needs free cores.** It broke no promise, but its test wants R3 judged, and a pause is judged only after three versions in a second. That run had two, with gradients of 50 ms, and its ranks waited for a core in 0.89 of their calls' time.
+We infer that it was starved. The test is unchanged.
+
 ## A gradient that was given up unread
 
 A gradient was found not to be finite only as it was written to its slot. But one can be given up before that: its round ends, or its trainer leaves or loses its stager, while it waits for a slot; or it could not count from the start.
@@ -28,6 +42,7 @@ The likeliest case is a large model whose loop spoils `.grad` after the hooks ha
 
 Its samples go back as unused, as before, since the replica has not been checked and may be to blame. So nothing that is sent changes.
 A gradient that is still scaled is not looked at, as an overflow is `"missed"`.
+With the fix, 24 seeds of the simulator give the same counts as before. In one run of seed 13, which was cut short before it was judged, all 34 gradients with a NaN were refused.
 
 ## Wrong guesses
 
