@@ -6,6 +6,7 @@ from typing import Any
 from check.records import Mix
 
 STYLES = ["plain", "plain", "slow", "accumulate", "edit", "ahead", "ahead", "fetch", "loader"]
+REPLAYS = {0: "lossless", 10: "paced"}  # by what a seed leaves when it is divided by 11
 FIRST_RATE = 0.01  # of learning. With `retune`, trainers bring a lower one after each outage.
 PLACES = "abcdefg"  # of attached runs
 FRAMEWORKS = ("lightning", "accelerate")
@@ -20,6 +21,7 @@ PLAIN: Mix = dict.fromkeys((
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
     "team": 0, "attached": 0, "fields": [], "rich": False, "long_fault": "", "overflows": False,
+    "replay": "",
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -129,6 +131,8 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
     if mix["members"]:
         mix["c_ranks"] = []
+    if mix["replay"]:
+        mix |= _for_replays(mix)
     return mix | {"settings": _settings(seed, mix, r), "seed": seed}
 
 
@@ -171,6 +175,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "fields": _fields(seed),
         "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
+        "replay": "" if seed % 10 == 5 else REPLAYS.get(seed % 11, ""),  # each rank is `headrace replay`
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "long_fault": (long_fault := "" if mix["calm"] else LONG_FAULTS[seed % len(LONG_FAULTS)]),
@@ -179,6 +184,15 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "env": {},  # for every process
     }
     return ways | (BURSTS | {"pad_kb": 0, "settings": {"staging.unseen_mb": 64}} if seed % 10 == 5 else {})
+
+
+def _for_replays(mix: Mix) -> Mix:
+    """One that loses nothing needs these settings. Its buffers are small, so that it soon has to wait."""
+    settings = dict(mix["settings"])
+    if mix["replay"] == "lossless":
+        settings.pop("drops.max_age_s", None)
+        settings = {"staging.unseen_mb": 2 + mix["pad_kb"] / 4} | settings | {"staging.stock": "memory"}
+    return {"c_ranks": [], "settings": settings, "light": mix["light"] and mix["replay"] == "paced"}
 
 
 def _fields(seed: int) -> list[str]:

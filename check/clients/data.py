@@ -154,9 +154,10 @@ def verify(
     for i, (step, index) in enumerate(zip(samples.step.tolist(), samples.index.tolist(), strict=True)):
         got = {name: _member(field, i) for name, field in fields.items()}
         salt = int(got["salt"])
-        if kind == "rows":
+        if kind in ("rows", "probes"):  # a file has no ragged arrays
             x, tails = rows(salt, step, [index])
-            due = {"x": x[0], "tail": tails[0], "mark": MARK, "pad": padding(salt, step, [index], kb)[0]}
+            due = {"x": x[0], "mark": MARK, "pad": padding(salt, step, [index], kb)[0]}
+            due |= {"tail": tails[0]} if kind == "rows" else {}
         elif kind == "giant":
             due = {"pad": padding(salt, step, [index], GIANT_KB)[0]}
         elif kind in ODD_SAMPLES:

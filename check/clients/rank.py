@@ -27,7 +27,7 @@ import headrace
 from check.clients import data, native
 from check.clients import fields as spanning
 from check.clients.orders import Orders
-from check.records import Recorder, now, until
+from check.records import Event, Recorder, now, until
 
 EPISODES = 700  # enough to fill the ring's table of records
 WATCHED_RECEIPTS = 150
@@ -148,6 +148,9 @@ class Rank:
         for value in fields.values():  # the arrays are ours again: spoiling them exposes a late copy
             if isinstance(value, np.ndarray):
                 value[...] = 0
+        self.note_receipt(receipt, asked, box)
+
+    def note_receipt(self, receipt: Any, asked: Event, box: data.Box | None) -> None:
         self.record(
             "put",
             **asked,
@@ -158,7 +161,7 @@ class Rank:
             kept=receipt.indices().tolist(),
             dropped={reason: receipt.indices(reason).tolist() for reason in +Counter(receipt.dropped)},
         )
-        name = [receipt.incarnation, self.step, kind, asked["first"]]
+        name = [receipt.incarnation, self.step, asked["kind"], asked["first"]]
         if receipt.offered:  # an empty put has the name of the next
             self.unstaged = [*self.unstaged[-WATCHED_RECEIPTS:], (receipt, name)]
 
@@ -242,10 +245,22 @@ class Rank:
         end = (now() // step_s + 1) * step_s if self.mix["burst"] else now() + step_s
         while (left_s := end - now()) > 0 and signal.SIGTERM not in self.signals:
             time.sleep(min(left_s, 0.002 if self.orders.is_awaited("staged") else 0.1))
-            if done := [name for receipt, name in self.unstaged if receipt.staged]:
-                self.unstaged = [entry for entry in self.unstaged if entry[1] not in done]
-                self.record("staged", puts=done)
-                self.orders.reached("staged")
+            self.note_staged()
+
+    def note_staged(self) -> None:
+        if done := [name for receipt, name in self.unstaged if receipt.staged]:
+            self.unstaged = [entry for entry in self.unstaged if entry[1] not in done]
+            self.record("staged", puts=done)
+            self.orders.reached("staged")
+
+    def die_if_due(self) -> None:
+        if self.made == self.job["die_after"]:
+            self.record("dying")
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def is_told_to_end(self) -> bool:
+        is_told = signal.SIGTERM in self.signals
+        return is_told and not (self.board and self.step < self.board.last_step(self.place))
 
     def run(self) -> None:
         episodes = racing = 0
@@ -257,12 +272,8 @@ class Rank:
             with contextlib.suppress(KeyboardInterrupt):
                 self.put_step(giant=order.get("what") == "giant")
             self.made += 1
-            if self.made == self.job["die_after"]:
-                self.record("dying")
-                os.kill(os.getpid(), signal.SIGKILL)
-            is_told = signal.SIGTERM in self.signals
-            is_told = is_told and not (self.board and self.step < self.board.last_step(self.place))
-            if finished := is_told or self.made == steps or episodes == EPISODES:
+            self.die_if_due()
+            if finished := self.is_told_to_end() or self.made == steps or episodes == EPISODES:
                 self.timed(self.out.close)
             self.record("step", step=self.step, spent=self.spent)
             if finished:

@@ -188,7 +188,8 @@ class Cluster:
                     stdout=log,
                     stderr=log,
                 )
-        role.due, role.returns = None, False
+        # A replay finishes when it learns of a stop, which may be long after the resume.
+        role.due, role.returns = None, role.kind == "rank" and bool(self.mix["replay"])
         self.record("spawn", life=role.life, node=role.node)
 
     def _job(self, role: Role) -> dict[str, Any]:
@@ -217,7 +218,8 @@ class Cluster:
             "library": self._library if role.job["slot"] in self.mix["c_ranks"] else "",
             "die_after": role.job.pop("die_after", None),
         }
-        return [sys.executable, "-m", "check.clients.rank", json.dumps(job)]
+        module = "check.clients.replayer" if self.mix["replay"] else "check.clients.rank"
+        return [sys.executable, "-m", module, json.dumps(job)]
 
     def has_successor(self, rank: Role) -> bool:
         """An ensemble's last members run until they are told to end, or the run would close amid faults."""

@@ -137,11 +137,17 @@ ON_REQUEST: dict[str, dict[Fault, float]] = {
     | {night.all_run_out_of_memory: 1, night.weights_overflow: 1},
     "forgetting": {forgets.forget: 2, forgets.forget_and_retrain: 1},
 }
+OWN_RANKS_ONLY = (
+    scripts.rewinds_in_outage, scripts.ring_runs_out, scripts.twin_rank, samples.rank_blows_up,
+    samples.deadly_put,
+)  # fmt: skip
 
 
 def fits(c: Cluster, fault: Fault) -> bool:
-    """A lone keeper's disk is the only copy, and a framework's or a team's loop takes few orders."""
+    """A lone keeper's disk is the only copy, and a framework, a team or a replay takes few orders."""
     if (c.mix["framework"] or c.mix["team"]) and fault in scripts.OWN_LOOP_ONLY:
+        return False
+    if c.mix["replay"] and fault in OWN_RANKS_ONLY:
         return False
     if fault is night.all_hang and (c.mix["framework"] or c.mix["team"] or c.mix["interrupts"]):
         return False

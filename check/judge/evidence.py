@@ -71,8 +71,8 @@ def process_of(life: str) -> str:
 
 
 def salt_of(put: Event) -> int:
-    """Samples that span ranks have one that all their ranks share."""
-    return int(put["history" if "history" in put else "salt"])
+    """Samples that span ranks have one that all their ranks share, and a file has its own in every epoch."""
+    return int(next(put[name] for name in ("saved", "history", "salt") if name in put))
 
 
 def samples_of(batch: Event) -> list[Sample]:

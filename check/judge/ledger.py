@@ -199,9 +199,10 @@ def _lacked_a_feeder(ev: Evidence, rank: int) -> bool:
 def _endings(ev: Evidence) -> None:
     said = {(rank, inc): how for rank, inc, how in ev.final["endings"]}
     closed = {e["by"] for e in ev.of("rank", "closed")}
+    ends = {e["by"]: "aborted" for e in ev.of("rank", "aborted")} | dict.fromkeys(closed, "finished")
     last = {put["by"]: key[:2] for key, put in ev.puts.items()}  # each life's incarnation
     for incarnation, life in {key[:2]: put["by"] for key, put in ev.puts.items()}.items():
-        true = "rewound" if last[life] != incarnation else "finished" if life in closed else "died"
+        true = "rewound" if last[life] != incarnation else ends.get(life, "died")
         ev.check(
             "L6",
             said.get(incarnation, true) == true,

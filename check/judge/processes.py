@@ -3,6 +3,7 @@
 import signal
 
 from check.judge.evidence import NEVER, Evidence, process_of
+from check.judge.replaying import is_true_failure
 from check.records import Event
 
 MEMORY_MB, TRAINER_MEMORY_MB = 400, 900  # most of a trainer's is PyTorch
@@ -53,6 +54,7 @@ def _exit(ev: Evidence, e: Event) -> None:
         excused = e["struck"] or "dying" in did or code in (-signal.SIGUSR1, -signal.SIGUSR2)
         excused = excused or (refusing and code == REFUSED and "keeper" in str(e["last"]).lower())
         excused = excused or (ending and code == INCOMPLETE and _missed_the_close(ev, e))
+        excused = excused or (code == REFUSED and is_true_failure(ev, e))
     ev.check(
         "R6" if ending else "R4",
         not code or excused,

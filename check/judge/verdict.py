@@ -17,6 +17,7 @@ from check.judge import (
     processes,
     reasons,
     remembering,
+    replaying,
     samples,
     several,
     spanning,
@@ -43,6 +44,7 @@ PARTS = (
     forgetting,
     fairness,
     following,
+    replaying,
 )
 SHOWN = 3  # of each promise's violations
 

@@ -1,0 +1,80 @@
+"""`headrace replay` puts what its files have and, if it is told to lose nothing, loses nothing in silence."""
+
+import re
+from collections import Counter
+from itertools import islice, product
+
+from check.judge.evidence import Evidence
+from check.judge.outages import outages
+from check.records import Event
+
+FOR_LOAD = ("keep_rate", "buffer_full", "thinned", "ring_full", "deadline", "too_old", "lagged")
+LOST = ("lost", "link_lost")
+WAIT_FOR_NODE_S = 60
+
+
+def judge(ev: Evidence) -> None:
+    if not ev.mix.get("replay") or ev.mix["place"]:
+        return
+    for files in ev.events["files"]:
+        _in_order(ev, files)
+    if ev.mix["replay"] == "lossless" and ev.fates:
+        shed = Counter(fate.reason for fate in ev.fates.values() if fate.reason in FOR_LOAD)
+        ev.check("Z2", not shed and not ev.final["unrecorded"], f"a replay that waits lost {dict(shed)}")
+        _no_silent_loss(ev)
+    ev.figures["replay"] = {"as": ev.mix["replay"], **Counter(map(_ending, ev.events["exit"]))}
+    del ev.figures["replay"][""]
+
+
+def _ending(exit: Event) -> str:
+    if not exit["life"].startswith("rank"):
+        return ""
+    return "killed" if exit["code"] < 0 else "failed" if exit["code"] else "finished"
+
+
+def _in_order(ev: Evidence, files: Event) -> None:
+    """It may end early only if it was killed, failed, or was stopped."""
+    life = ev.lives[files["by"]]
+    put = [(e["step"], e["kind"]) for e in life if e["e"] == "put"]
+    due = (each[1:] for each in product(range(files["epochs"]), files["steps"], files["kinds"]))
+    ev.check("Z1", put == [*islice(due, len(put))], f"{files['by']} did not put its files' steps in order")
+    did = {e["e"]: e["t"] for e in life}
+    if "closed" in did and "files ended" not in did and next(due, None):
+        stopped = any(e["stop"] and e["t"] < did["closed"] for e in ev.events["ending"])
+        closed = any(e["t"] < did["closed"] for e in ev.of("cluster", "closed"))
+        ev.check("Z1", stopped or closed, f"{files['by']} finished after {len(put)} puts, with more to come")
+
+
+def _no_silent_loss(ev: Evidence) -> None:
+    """By what `status` showed while it ran, since a replay cannot fail for what nobody knows yet."""
+    readings = [e for e in ev.events["status"] if e["live"] and e["phase"] == "running"]
+    lost_at: dict[str, float] = {}  # by life, its first put that lost a sample
+    for key, fate in ev.fates.items():
+        if fate.reason in LOST and (put := ev.put_of.get(key)):
+            lost_at[put["by"]] = min(put["t"], lost_at.get(put["by"], put["t"]))
+    for end in ev.of("rank", "closed"):
+        since = lost_at.get(end["by"], end["t"])
+        last_put = max((e["t"] for e in ev.lives[end["by"]] if e["e"] == "put"), default=since)
+        counts = [_lost_in(e) for e in readings if since < e["t"] < last_put - NOTICED_S]
+        is_shown = any(count > counts[0] for count in counts)
+        ev.check("Z3", not is_shown, f"{end['by']} finished, although status showed its samples lost")
+
+
+NOTICED_S = 30
+
+
+def _lost_in(status: Event) -> int:
+    return sum(status["samples"]["dropped"].get(reason) or 0 for reason in LOST)
+
+
+def is_true_failure(ev: Evidence, exit: Event) -> bool:
+    """Whether a replay that waits gave up for a cause that it names, and that the records show."""
+    said = " ".join(exit["last"])
+    if ev.mix.get("replay") != "lossless" or not exit["life"].startswith("rank"):
+        return False
+    if named := re.search(r"Samples were dropped as ([\w, ]+):", said):
+        return set(named[1].split(", ")) <= {fate.reason for fate in ev.readings["final"].values()}
+    return "The trainers have gone" in said and any(
+        each.ended - each.began > WAIT_FOR_NODE_S and each.overlaps(exit["t"] - WAIT_FOR_NODE_S, exit["t"])
+        for each in outages(ev)
+    )
