@@ -6,7 +6,6 @@ files seem to end, since the story says how long a run lasts. It takes no orders
 
 import json
 import os
-import shutil
 import signal
 import sys
 from collections.abc import Iterator
@@ -34,21 +33,21 @@ class Replayer(Rank):
         """Returns the command's arguments. The site's folder is not searched for samples."""
         mix, number = self.mix, self.job["number"]
         ranks, suffix = spanning.ranks_of(mix), ("h5", "npz")[self.job["slot"] % 2]
-        folder = Path(self.job["root"], "site", self.job["life"].split(".")[0])
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir()
+        stem = Path(self.job["root"], "site", self.job["life"].split(".")[0])
+        for earlier in stem.parent.glob(f"{stem.name}-*"):
+            earlier.unlink()
         os.environ |= {"HEADRACE_RANK": str(number % ranks), "HEADRACE_RANKS": str(ranks)}
         os.environ |= {"HEADRACE_MEMBER": str(number // ranks)} if mix["members"] else {}
         for step in self.steps:
             puts = saved.puts(mix, number, self.salt, self.place.history, step)
-            saved.write_step(folder / f"{number // ranks}-{number % ranks}-{step}.{suffix}", puts)
+            saved.write_step(Path(f"{stem}-{number // ranks}-{number % ranks}-{step}.{suffix}"), puts)
             self.due[step] = {kind: put.due for kind, put in puts.items()}
-        saved.write_kinds(folder / "kinds.toml", mix, puts)
+        saved.write_kinds(kinds := stem.with_suffix(".toml"), mix, puts)
         epochs = MEMBERS_EPOCHS if self.job["steps"] else EPOCHS
         self.record("files", steps=[*self.steps], kinds=[*puts], epochs=epochs)
         pace = "--lose-nothing" if mix["replay"] == "lossless" else f"--steps-per-s={1 / mix['step_s']}"
-        files = f"{folder}/{{member}}-{{rank}}-%T.{suffix}"
-        return ["replay", files, f"--declare={folder}/kinds.toml", f"--epochs={epochs}", pace]
+        files = f"{stem}-{{member}}-{{rank}}-%T.{suffix}"
+        return ["replay", files, f"--declare={kinds}", f"--epochs={epochs}", pace]
 
     def frames(self, frames: Iterator[Any]) -> Iterator[Any]:
         """Of one epoch."""

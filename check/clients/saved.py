@@ -18,7 +18,7 @@ class SavedPut(NamedTuple):
     arrays: dict[str, Any]  # by the names that a trainer sees
     scalars: dict[str, Any]
     due: Event  # what its record must say
-    others: dict[str, Any] = {}  # `origin` and `weight`, which the file of kinds names
+    others: dict[str, Any]  # `origin` and `weight`, which the file of kinds names
 
 
 def puts(mix: Mix, number: int, salt: int, history: int, step: int) -> dict[str, SavedPut]:
@@ -30,9 +30,9 @@ def puts(mix: Mix, number: int, salt: int, history: int, step: int) -> dict[str,
     mesh = {"u": data.cells(salt, step, 0, xs, ys)} | (data.uncut(salt, step, xs, ys) if mix["rich"] else {})
     ids, v = data.particles(salt, step)
     found = {
-        "probes": SavedPut(rows, {}, {"n": len(index)}),
-        "mesh": SavedPut(mesh, {"many": 0, "box": 0}, {"n": len(data.corners(*BOX[1:])), "box": BOX}),
-        "parts": SavedPut({"id": ids, "v": v}, {}, {"n": -(-len(ids) // data.BUNCH)}),
+        "probes": SavedPut(rows, {}, {"n": len(index)}, {}),
+        "mesh": SavedPut(mesh, {"many": 0, "box": 0}, {"n": len(data.corners(*BOX[1:])), "box": BOX}, {}),
+        "parts": SavedPut({"id": ids, "v": v}, {}, {"n": -(-len(ids) // data.BUNCH)}, {}),
     }
     if mix["ghosts"]:
         found["ghosted"] = _ghosted(salt, step, mix["rich"])

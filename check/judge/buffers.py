@@ -39,6 +39,9 @@ class Rise(NamedTuple):
 def judge(ev: Evidence) -> None:
     if not any(fate.reason in SHED for fate in ev.fates.values()):
         return
+    if ev.mix["settings"]["staging"].get("stock") == "memory":
+        thinned = sum(fate.reason == "thinned" for fate in ev.fates.values())
+        ev.check("D13", not thinned, f"{thinned} samples were thinned, with no limit but memory")
     stock, excusable, at_limit = Stock(ev), 0, -NEVER
     unread = any(began < e["t"] < ended for began, ended in _drains(ev) for e in ev.events["fault"])
     shown = any(_shed_in(e) for e in ev.events["status"] if e["live"])

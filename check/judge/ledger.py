@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 from check.judge.evidence import NEVER, UNKNOWN, Evidence
+from check.judge.outages import outages
 from check.records import Event
 
 LOSSES = ("lost", "link_lost")
@@ -169,9 +170,10 @@ def _totals(ev: Evidence) -> None:
     unrecorded = sum(row[4] for row in ev.final["unrecorded"])
     states = Counter(fate.state for fate in ev.fates.values())
     drops = Counter(fate.reason for fate in ev.fates.values() if fate.state == "dropped")
-    for rank, *_, samples, reason in ev.final["unrecorded"]:
+    for rank, inc, *_, samples, reason in ev.final["unrecorded"]:
         drops[reason] += samples
-        is_true = reason == "ring_full" or (reason == "no_feeder" and _lacked_a_feeder(ev, rank))
+        lacked = reason == "no_feeder" and _lacked_a_feeder(ev, rank) and not had_a_feeder(ev, rank, inc)
+        is_true = reason == "ring_full" or lacked
         ev.check("D4", is_true, f"{samples} samples of rank {rank} are counted as {reason}, with no cause")
     ours = {
         "offered": len(ev.fates) + unrecorded,
@@ -194,6 +196,26 @@ def _lacked_a_feeder(ev: Evidence, rank: int) -> bool:
         e for e in ev.events["exit"] if e["life"].startswith("feeder") and ev.node_of[e["life"]] in nodes
     )
     return not ev.mix["calm"] and any(e["code"] or e["t"] < ended_at for e in exits)
+
+
+def had_a_feeder(ev: Evidence, rank: int, inc: int) -> bool:
+    """Whether one feeder, which nothing struck, staged puts from before that start and from after its end."""
+    life = next((put["by"] for key, put in ev.puts.items() if key[:2] == (rank, inc)), None)
+    span = [e["t"] for e in ev.events["spawn"] + ev.events["exit"] if e["life"] == life]
+    if not life or len(span) < 2:
+        return False
+    node = ev.node_of[life]
+    staged = [  # when each put was made, and when it was seen to be staged
+        (put["t"], e["t"])
+        for e in ev.events["staged"]
+        if ev.node_of[e["by"]] == node and (put := ev.puts.get((ev.rank_of[e["by"]], *e["puts"][0])))
+    ]
+    since = max((put_at for put_at, seen_at in staged if seen_at < span[0]), default=None)
+    until = min((seen_at for put_at, seen_at in staged if put_at > span[1]), default=None)
+    if since is None or until is None:
+        return False
+    upsets = [(each.began, each.ended) for each in outages(ev) if each.node == node] + ev.closings
+    return not any(began <= until and since <= ended for began, ended in upsets)
 
 
 def _endings(ev: Evidence) -> None:

@@ -11,6 +11,7 @@ from check.records import Event
 FOR_LOAD = ("keep_rate", "buffer_full", "thinned", "ring_full", "deadline", "too_old", "lagged")
 LOST = ("lost", "link_lost")
 WAIT_FOR_NODE_S = 60
+NOTICED_S = 30  # a replay reads the ledger for itself, and not at every look
 
 
 def judge(ev: Evidence) -> None:
@@ -22,14 +23,9 @@ def judge(ev: Evidence) -> None:
         shed = Counter(fate.reason for fate in ev.fates.values() if fate.reason in FOR_LOAD)
         ev.check("Z2", not shed and not ev.final["unrecorded"], f"a replay that waits lost {dict(shed)}")
         _no_silent_loss(ev)
-    ev.figures["replay"] = {"as": ev.mix["replay"], **Counter(map(_ending, ev.events["exit"]))}
-    del ev.figures["replay"][""]
-
-
-def _ending(exit: Event) -> str:
-    if not exit["life"].startswith("rank"):
-        return ""
-    return "killed" if exit["code"] < 0 else "failed" if exit["code"] else "finished"
+    codes = (e["code"] for e in ev.events["exit"] if e["life"].startswith("rank"))
+    ends = Counter("killed" if code < 0 else "failed" if code else "finished" for code in codes)
+    ev.figures["replay"] = {"as": ev.mix["replay"], **ends}
 
 
 def _in_order(ev: Evidence, files: Event) -> None:
@@ -60,21 +56,22 @@ def _no_silent_loss(ev: Evidence) -> None:
         ev.check("Z3", not is_shown, f"{end['by']} finished, although status showed its samples lost")
 
 
-NOTICED_S = 30
-
-
 def _lost_in(status: Event) -> int:
     return sum(status["samples"]["dropped"].get(reason) or 0 for reason in LOST)
 
 
 def is_true_failure(ev: Evidence, exit: Event) -> bool:
     """Whether a replay that waits gave up for a cause that it names, and that the records show."""
-    said = " ".join(exit["last"])
     if ev.mix.get("replay") != "lossless" or not exit["life"].startswith("rank"):
         return False
-    if named := re.search(r"Samples were dropped as ([\w, ]+):", said):
-        return set(named[1].split(", ")) <= {fate.reason for fate in ev.readings["final"].values()}
+    said, t = " ".join(exit["last"]), exit["t"]
+    if named := re.search(r"Samples (were|may have been) dropped as ([\w, ]+):", said):
+        true = {fate.reason for fate in ev.readings["final"].values()}
+        is_struck = any(
+            each.began < t and each.kind != "trainer" and not each.is_absence for each in outages(ev)
+        )
+        return set(named[2].split(", ")) <= true | set(LOST if named[1] != "were" and is_struck else ())
     return "The trainers have gone" in said and any(
-        each.ended - each.began > WAIT_FOR_NODE_S and each.overlaps(exit["t"] - WAIT_FOR_NODE_S, exit["t"])
+        each.ended - each.began > WAIT_FOR_NODE_S and each.overlaps(t - WAIT_FOR_NODE_S, t)
         for each in outages(ev)
     )

@@ -27,7 +27,9 @@ def judge(ev: Evidence) -> None:
                 g["base"],
             )
     kinds = Counter(key[3] for key in times)
-    ev.checked.update(I1=kinds["rows"] + kinds["probes"], I2=kinds["mesh"], I4=kinds["parts"], I5=len(ev.gradients))
+    ev.checked.update(
+        I1=kinds["rows"] + kinds["probes"], I2=kinds["mesh"], I4=kinds["parts"], I5=len(ev.gradients)
+    )
     ev.checked.update(B2=len(ev.puts), B4=len(ev.puts), K1=sum(e["native"] for e in ev.of("rank", "start")))
 
 

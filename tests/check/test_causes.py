@@ -5,7 +5,7 @@ One rank on node s0 puts at 100 s and exits at 110 s. Its node's feeder is feede
 
 import pytest
 
-from check.judge import open_ranges, reasons
+from check.judge import ledger, open_ranges, reasons
 from check.judge.evidence import Evidence, Fate, Record
 
 NODES = {"rank-0": "s0", "rank-1": "s0", "feeder-0": "s0", "feeder-1": "s1", "stager-0": "t0"}
@@ -50,7 +50,7 @@ def update(t):
     return [{"e": "version", "t": t, "how": "update"}]
 
 
-def evidence(events, attached=0, open_from=()):
+def evidence(events, attached=0, open_from=(), earlier=()):
     def rank(number, t):
         put = {"e": "put", "t": t, "rank": number, "inc": 7, "step": 0, "kind": "rows", "first": 0, "n": 1}
         staged = {"e": "staged", "t": t + 1, "puts": [[7, 0, "rows", 0]]}
@@ -59,7 +59,7 @@ def evidence(events, attached=0, open_from=()):
     began = {"rank-0": 90}
     spawns = [{"e": "spawn", "t": began.get(r, 0), "life": f"{r}.1", "node": n} for r, n in NODES.items()]
     lives = {"cluster": spawns + exited(110, "rank-0", 0) + events}
-    lives |= {"rank-0.1": rank(0, 100), "rank-1.1": rank(1, 130)}
+    lives |= {"rank-0.1": rank(0, 100), "rank-1.1": [*earlier, *rank(1, 130)]}
     fates = [[[number, 7, 0, "rows"], [[["used"], [0]]]] for number in (0, 1)]
     final = {"closed": True, "export": {"tally": [[0, 1.0]]}, "fates": fates, "endings": []}
     mix = {"attached": attached, "place": "", "settings": {"simulation": {"memory_mb": 256}}}
@@ -155,6 +155,26 @@ def test_an_open_range_needs_something_that_kept_records_on_their_node(events, a
 def test_a_feeders_death_explains_no_range_that_begins_long_after_it(from_step, accepted):
     open_ranges.judge(ev := evidence(away(80, "feeder-0", 5), open_from=[[0, 7, from_step]]))
     assert (not ev.found) == accepted
+
+
+@pytest.mark.parametrize(
+    ("events", "had"),
+    [
+        ([], True),
+        (away(50, "feeder-0", 1), True),
+        (away(140, "feeder-0", 1), True),
+        (away(95, "feeder-1", 1), True),
+        (away(85, "feeder-0", 1), False),  # its successor may have been slow to start
+        (away(120, "feeder-0", 1), False),  # the ring may have been in its socket
+        (paused(70, "feeder-0", 50), False),
+        (closed(115, stop=True), False),
+    ],
+)
+def test_no_feeder_is_untrue_of_a_start_that_one_feeder_outlived_on_both_sides(events, had):
+    put = {"e": "put", "t": 80, "rank": 1, "inc": 6, "step": 0, "kind": "rows", "first": 0, "n": 1}
+    earlier = [put, {"e": "staged", "t": 81, "puts": [[6, 0, "rows", 0]]}]
+    assert ledger.had_a_feeder(evidence(events, earlier=earlier), 0, 7) == had
+    assert not ledger.had_a_feeder(evidence(events), 0, 7)
 
 
 def rings(t, megabytes, of="rank-0.1"):

@@ -214,6 +214,16 @@ def count_unread(reason):
     return lambda r: final(r)["unrecorded"].append([*last_mesh(r)[:2], 10**6, 10**6, 1, reason])
 
 
+def change_after_a_close(r):
+    r.claims["closed-1"] = pickle.loads(pickle.dumps(final(r)))
+    relabel("used", "dropped", "rolled_back")(r)
+
+
+def thin_with_no_limit(r):
+    r.mix["settings"]["staging"]["stock"] = "memory"
+    relabel("used", "dropped", "thinned")(r)
+
+
 def mesh_put(r):
     return find(r, "put", lambda e: e["kind"] == "mesh" and e["kept"] and e["first"])
 
@@ -244,6 +254,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D10", "part of a whole array", lambda r: put(mesh_put(r)["dropped"], "deadline", [0])),
     ("D13", "status never showed any", drop_from_empty_buffers(shown=0)),
     ("D13", "no stager over 0% full", drop_from_empty_buffers(shown=1)),
+    ("D13", "were thinned", thin_with_no_limit),
     ("D14", "never heard of", lambda r: final(r)["nodes"].pop()),
     ("F1", "was marked staged", forget_a_rank),
     ("F2", "is in the final model", forget_a_rank),
@@ -256,6 +267,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("F6", "was replayed", change(lambda r: sample(r, True), 5, False)),
     ("F7", "with None", relabel("used", "dropped", "lost", None, None)),
     ("F7", "nothing had hit", relabel("used", "dropped", "lost", None, "feeder-s0")),
+    ("F8", "after a resume", change_after_a_close),
     ("I1", "with these bytes", change(lambda r: sample(r, True), 6, 7)),
     ("I3", "was never put", train_on(last_mesh)),
     ("V1", "other", change(lambda r: update(r)[0], "bits", "other")),

@@ -272,9 +272,12 @@ def test_a_bridge_that_is_given_a_file_points_here(name):
 
 
 def test_only_new_losses_fail_a_replay_that_is_to_lose_nothing():
-    def status(**dropped):
-        return {"samples": {"dropped": dropped}}
+    def status(processes=1, **dropped):
+        return {"samples": {"dropped": dropped}, "lost_processes": processes}
 
     before = status(thinned=4, lost=None)
     assert losses(before, status(thinned=4, lost=7, no_target=9, skipped=1)) == []
     assert losses(before, status(thinned=5, lost=None, link_lost=None)) == ["thinned", "link_lost"]
+    for earlier, later in (None, None), (None, 7), (7, None):  # a count may be unknown for good
+        assert losses(status(lost=earlier), status(2, lost=later)) == ["lost"]
+    assert losses(status(), status(lost=None)) == losses(status(lost=7), status(2, lost=7)) == []

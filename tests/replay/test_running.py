@@ -228,7 +228,7 @@ class Terminal:
         os.close(self._theirs)
 
 
-def debugging(here, settings):
+def debugging(here, settings, pace=("--epochs", "3")):
     GUIDE.save_files(here)
     subprocess.run([sys.executable, "save.py"], cwd=here, check=True)
     script = (here / "train.py").read_text()
@@ -237,7 +237,7 @@ def debugging(here, settings):
     (here / "run").mkdir(mode=0o700)
     with free_keepers(1) as keepers:
         create_run(here / "run", settings | {"run": {"keepers": list(keepers), **settings.get("run", {})}})
-    replay = shlex.join([*HEADRACE, "replay", "state_%T.h5", "--declare", "kinds.toml", "--epochs", "3"])
+    replay = shlex.join([*HEADRACE, "replay", "state_%T.h5", "--declare", "kinds.toml", *pace])
     training = shlex.join([sys.executable, "train.py"])
     return Terminal(
         [*HEADRACE, "run", "run", "--debug", "--simulation", replay, "--training", training], here
@@ -272,3 +272,31 @@ def test_quitting_the_debugger_ends_the_run(tmp_path):
         terminal.see("trainer-0 exited with 1")
         assert terminal.process.wait(PATIENCE_S) == 1
     assert headrace.Ledger.open(tmp_path / "run").closed
+
+
+def test_a_retrains_trainer_has_the_terminal_and_one_that_fails_gives_it_back(tmp_path):
+    def retrain(script):
+        (tmp_path / "new.py").write_text(script)
+        argv = [*HEADRACE, "retrain", "run", "--training", shlex.join([sys.executable, "new.py"])]
+        return subprocess.Popen(argv, cwd=tmp_path, env=os.environ | ENV)
+
+    with debugging(tmp_path, {}, ("--epochs", "99999", "--steps-per-s", "20")) as terminal:
+        terminal.see("(Pdb)")
+        failing = retrain("import sys; sys.exit(int(input('With which code? ')))")
+        terminal.see("With which code? ")
+        terminal.type("7\n")
+        assert failing.wait(PATIENCE_S)
+        terminal.type("p len(batch) * 1001\n")
+        terminal.see("16016")
+        terminal.type("c\n")
+
+        script = (tmp_path / "train.py").read_text().replace("trainer.version == 3", "True")
+        landing = retrain(script.replace("batches(16)", "batches(4, exact=True)"))
+        terminal.see("(Pdb)")
+        assert landing.wait(PATIENCE_S) == 0
+        terminal.type("p len(batch) * 1001\n")
+        terminal.see("4004")
+        assert headrace.status(tmp_path / "run")["phase"] == "running"
+        terminal.type("q\ny\n")
+        terminal.see("trainer-0 exited with 1")
+        assert terminal.process.wait(PATIENCE_S) == 1

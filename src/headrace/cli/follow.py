@@ -75,7 +75,7 @@ def follow_debugging(run: LocalRun) -> tuple[str, FirstFailure] | None:
     """Prints nothing, as the terminal is a trainer's. Once that has exited, the run is stopped."""
 
     def is_over() -> bool:
-        return "trainer-0" in run.exit_codes()
+        return not run._supervisor.debugged()
 
     with open(os.devnull, "w") as nowhere:
         for _ in follow(run, Console(file=nowhere), is_over):

@@ -286,22 +286,22 @@ class LocalLauncher(Launcher):
 
     def _has_trainers(self, failing: Mapping[str, str]) -> bool:
         """Nobody will drain the stream if each trainer has gone, has no stager, or dies again and again."""
+        trainers = self.supervisor.debugged() + self.children("trainer")
         if self.lifecycle.stage < LaunchStage.DRAINING:
-            return not all(trainer.done for trainer in self.children("trainer"))
+            return not all(trainer.done for trainer in trainers)
         return not all(
             trainer.done
             or trainer.env["HEADRACE_NODE"] in failing
             or trainer.starts - self._starts_before_drain.setdefault(trainer.name, trainer.starts) >= STRIKES
-            for trainer in self.children("trainer")
+            for trainer in trainers
         )
 
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", [*self._spec.training], f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
-        child = self._trainers.enlist(child)
         if self._spec.debug and not index:
             child.has_terminal, child.restart = True, False
-        return child
+        return self._trainers.enlist(child)
 
     def _rank(self, rank: int, slot: int, member: SimulationId) -> Child:
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")

@@ -94,7 +94,6 @@ class Child:
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
-    loan: TerminalLoan | None = field(default=None, init=False)
 
     def __post_init__(self) -> None:
         self.mark = self.mark or self.name
@@ -150,6 +149,8 @@ class Supervisor:
         self._restarting = True
         self._spared: dict[int, process_tree.ProcessStat] = {}  # by pid; see `_spare`
         self._closing = False
+        self._loan = TerminalLoan()
+        self._borrowers: list[int] = []  # the groups that may have the terminal. The newest has it.
         self._changed = threading.Condition()
         self._guard_command = [sys.executable, "-I", "-S", parent_death.__file__, str(os.getpid())]
         self._guard = subprocess.Popen(
@@ -186,8 +187,14 @@ class Supervisor:
             self.end(old := self.children[name])
             self._changed.wait_for(lambda: self.failure or not old.process)
             others = {other.name: other for other in self.children.values() if other is not child}
-            child.name, child.restart, child.done, child.held = name, True, child.finished, old.held
+            child.name, child.done, child.held = name, child.finished, old.held
+            child.restart = not child.has_terminal
             self.children = others | {name: child}
+
+    def debugged(self) -> list[Child]:
+        """The trainer that has the terminal and, during a retrain, its candidate; unless they have gone."""
+        with self._changed:
+            return [child for child in self.children.values() if child.has_terminal and not child.done]
 
     def failing(self) -> list[Child]:
         with self._changed:
@@ -254,6 +261,7 @@ class Supervisor:
                 while not self._closing:
                     for child in self.children.values():
                         self._tend(child)
+                    self._lend_terminal()
                     if time.monotonic() > trimmed_at + 0.5:
                         trimmed_at = time.monotonic()
                         for child in self.children.values():
@@ -268,9 +276,10 @@ class Supervisor:
                 self.failure = self.failure or "This run is over: make a new LocalRun."
                 self._changed.notify_all()
 
+    def _lend_terminal(self) -> None:
+        self._loan.lend_to(self._borrowers[-1] if self._borrowers else None)
+
     def _tend(self, child: Child) -> None:
-        if child.loan:
-            child.loan.keep_going()
         if child.process and _has_exited(child.process) and not self._is_committing(child):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
@@ -333,7 +342,8 @@ class Supervisor:
                 process_group=0,
             )
         if child.has_terminal:
-            child.loan = TerminalLoan(child.process.pid)
+            self._borrowers.append(child.process.pid)
+            self._lend_terminal()
         self._tell_guard(child.process.pid)
         child.starts += 1
         child.started_at = time.monotonic()
@@ -342,10 +352,10 @@ class Supervisor:
         assert child.process is not None
         self._kill(child)  # until the leader is reaped, no stranger can have the group's number
         self._tell_guard(-child.process.pid)
+        if child.has_terminal:
+            self._borrowers.remove(child.process.pid)
+            self._lend_terminal()
         code, child.process = child.process.wait(), None
-        if child.loan:
-            child.loan.end()
-            child.loan = None
         if child.is_interrupted:
             code, child.is_interrupted = -signal.SIGKILL, False
         if not (child.ended or self._closing):

@@ -8,38 +8,35 @@ from typing import Any
 
 DEBUG_VARIABLE = "HEADRACE_DEBUG"  # tells a keeper to wait for a trainer without limit
 STDIN = 0
+STOPPED_OR_GONE = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
 
 
 class TerminalLoan:
     """It does nothing unless the launcher is in a terminal's foreground: a pipe needs no lending."""
 
-    def __init__(self, group: int) -> None:
-        self._group = group
-        self._modes: list[Any] | None = None
-        with suppress(OSError, termios.error):
-            if os.tcgetpgrp(STDIN) == os.getpgrp():
-                self._modes = termios.tcgetattr(STDIN)
-                _give_to(group)
+    def __init__(self) -> None:
+        self._group: int | None = None  # that has it
+        self._modes: list[Any] | None = None  # as the launcher had them
 
-    def keep_going(self) -> None:
-        """Undoes a Ctrl-Z, after which neither the trainer nor the shell would read the keys."""
-        if self._modes and os.waitid(
-            os.P_PID, self._group, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
-        ):
-            with suppress(ProcessLookupError):
-                os.killpg(self._group, signal.SIGCONT)
-
-    def end(self) -> None:
-        if self._modes:
+    def lend_to(self, group: int | None) -> None:
+        """With None, the launcher takes it back. Call it again and again."""
+        if group != self._group:
             with suppress(OSError, termios.error):
-                _give_to(os.getpgrp())
+                self._pass_to(group)
+            self._group = group
+        # After a Ctrl-Z, or a read while another had the terminal, nobody would read the keys.
+        if group and self._modes and os.waitid(os.P_PID, group, STOPPED_OR_GONE):
+            with suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGCONT)
+
+    def _pass_to(self, group: int | None) -> None:
+        if self._group is None:
+            self._modes = termios.tcgetattr(STDIN) if os.tcgetpgrp(STDIN) == os.getpgrp() else None
+        if self._modes:
+            # From the background, these would otherwise stop the launcher.
+            before = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTTOU})
+            try:
                 termios.tcsetattr(STDIN, termios.TCSANOW, self._modes)  # a debugger may have turned echo off
-
-
-def _give_to(group: int) -> None:
-    """From the background, that would otherwise stop the launcher."""
-    before = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTTOU})
-    try:
-        os.tcsetpgrp(STDIN, group)
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, before)
+                os.tcsetpgrp(STDIN, group or os.getpgrp())
+            finally:
+                signal.pthread_sigmask(signal.SIG_SETMASK, before)

@@ -37,14 +37,16 @@ def check_settings(run: Run) -> None:
 
 def losses(before: Mapping[str, Any], now: Mapping[str, Any]) -> list[str]:
     """The reasons for which samples were lost between two statuses."""
-    earlier = before["samples"]["dropped"]
-    later = {reason: count for reason, count in now["samples"]["dropped"].items() if reason not in NO_LOSS}
-    return [
-        reason
-        for reason, count in later.items()
-        if reason not in earlier
-        or (count or 0) > (count or 0 if earlier[reason] is None else earlier[reason])
-    ]
+    earlier, later = before["samples"]["dropped"], now["samples"]["dropped"]
+
+    def has_risen(reason: str) -> bool:
+        if None not in (earlier.get(reason, 0), later[reason]):
+            return bool(later[reason] > earlier.get(reason, 0))
+        if reason == Reason.LOST:  # whose count stays unknown in a large ledger
+            return bool(now["lost_processes"] > before["lost_processes"])
+        return reason not in earlier
+
+    return [reason for reason in later if reason not in NO_LOSS and has_risen(reason)]
 
 
 class Brake:
@@ -108,7 +110,10 @@ class Brake:
             return
         self._first = self._first or status
         if lost := losses(self._first, status):
-            raise HeadraceError(f"Samples were dropped as {', '.join(lost)}: see `headrace status` for why.")
+            were = "may have been" if None in map(status["samples"]["dropped"].get, lost) else "were"
+            raise HeadraceError(
+                f"Samples {were} dropped as {', '.join(lost)}: see `headrace status` for why."
+            )
         if any(each["trainers"] for group in status["groups"] for each in group):
             self._had_trainer_at = now
         elif now > self._had_trainer_at + self._run.config.training.wait_for_node_s:
