@@ -21,7 +21,7 @@ PLAIN: Mix = dict.fromkeys((
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
     "team": 0, "attached": 0, "fields": [], "rich": False, "long_fault": "", "overflows": False,
-    "replay": "",
+    "replay": "", "debug": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -125,7 +125,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         plain = [
             [node, "slow" if style == "slow" else "plain", size] for node, style, size in mix["trainers"]
         ]
-        mix |= {"trainers": plain[:3], "framework": "", "interrupts": False}
+        mix |= {"trainers": plain[:3], "framework": "", "interrupts": False, "debug": False}
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["attached"]:  # they share a file system, and a ring that a paused run soon fills
         mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
@@ -133,6 +133,9 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         mix["c_ranks"] = []
     if mix["replay"]:
         mix |= _for_replays(mix)
+    if mix["debug"]:  # which must outweigh this setting
+        mix["env"] = mix["env"] | {"HEADRACE_DEBUG": "1"}
+        mix["settings"] = mix["settings"] | {"training.wait_for_trainer_s": 2}
     return mix | {"settings": _settings(seed, mix, r), "seed": seed}
 
 
@@ -176,6 +179,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "fields": _fields(seed),
         "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
         "replay": "" if seed % 10 == 5 else REPLAYS.get(seed % 11, ""),  # each rank is `headrace replay`
+        "debug": seed % 22 in (0, 8) and not mix["calm"],  # the keepers are as under `headrace run --debug`
         "burst": 0,
         "shapes": False,  # each rank's rows have a shape of their own, so that some shapes are rare
         "long_fault": (long_fault := "" if mix["calm"] else LONG_FAULTS[seed % len(LONG_FAULTS)]),

@@ -272,6 +272,8 @@ def _faults(c: Cluster) -> None:
             processes.pause(c, target)
         for _ in range(2 * bool(mix["burst"])):
             strike(c, grey.new_leader_at_peak)
+    if mix["debug"]:
+        _interpose(c, scripts.at_a_breakpoint)
     disks.copy_disk(c)
     fitting = {fault: n for fault, n in odds(mix["faults"]).items() if deck.fits(c, fault)}
     end, resumed = now() + mix["seconds"], not mix["resume"]

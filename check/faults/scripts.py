@@ -11,6 +11,7 @@ from check.faults.targets import come_back
 from check.records import now, until
 
 RING_RECORDS = 8192
+BREAKPOINT_S = 30
 
 
 @contextlib.contextmanager
@@ -55,6 +56,23 @@ def busy_and_newcomers(c: Cluster) -> None:
             if restart:
                 c.kill(c.on(only.node)[:1])
         time.sleep(seconds)
+
+
+def at_a_breakpoint(c: Cluster) -> None:
+    """The only replica stands in the middle of a step, while others join. The leader may die meanwhile."""
+    if not c.in_step():
+        return
+    only, *rest = c.trainers
+    with sheltered(c, "V11", [only], "it stood at a breakpoint"):
+        with c.down(rest):
+            c.kill(rest)
+            c.advances(5, by=3)
+            c.order([only], "slow", seconds=BREAKPOINT_S, steps=1)
+            time.sleep(1)
+        time.sleep(BREAKPOINT_S / 3)
+        if c.random.random() < 0.5:
+            c.kill([c.leader()])
+        time.sleep(BREAKPOINT_S * 2 / 3)
 
 
 def paused_and_newcomers(c: Cluster) -> None:
