@@ -62,7 +62,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
 **Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
-Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises. Its D4 takes any death of a feeder for the cause of `no_feeder`, its D13 can miss a brief overload, F8 has no plant, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 150 of 245 promises. Its D13 can miss a brief overload, and accepts `thinned` from a buffer that is full in bytes unless `stock = "memory"`: [why both stay](replays-in-the-check.md#gaps-in-the-judges). The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_stripes.py` runs without detours, which could break its sound links (N245). So nothing now checks that detours leave such a link alone, and N245 has no script.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
@@ -86,7 +86,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [conda](conda.md) |
-| Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [excuses](excuses.md) |
+| Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [replays-in-the-check](replays-in-the-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [excuses](excuses.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md), [slices-by-the-grid](slices-by-the-grid.md) |
 | Cuts among stagers | [hails](hails.md) |

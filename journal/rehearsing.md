@@ -38,6 +38,9 @@ It needs `stock = "memory"`, because the default thins a stock that is larger th
 The trainer leads a process group, so the launcher makes that the terminal's foreground and stays silent. Three things would have ended a long pause: the launcher's watch for hangs, the keepers' `wait_for_trainer_s`, and a restart.
 All are off under `--debug`. The drain already waits for a trainer that is alive.
 
+A retrain's trainer had no terminal (N196). Its candidate runs beside the old trainer, so the terminal is now lent to the newest of those that may have it, and goes back when that exits.
+Lending it only once the retrain had landed was the other way, but a candidate with a `breakpoint()` before its loop would then never land. The run ends when neither is left, since the old one exits a moment before it is replaced.
+
 A pause of 305 s at a `breakpoint()`, on a pty with the default settings, lost nothing: every pair was used, and no version was undone.
 
 ## Rich puts, and holes in files

@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from itertools import islice, product
 
-from check.judge.evidence import Evidence
+from check.judge.evidence import NEVER, Evidence
 from check.judge.outages import outages
 from check.records import Event
 
@@ -47,10 +47,10 @@ def _no_silent_loss(ev: Evidence) -> None:
     lost_at: dict[str, float] = {}  # by life, its first put that lost a sample
     for key, fate in ev.fates.items():
         if fate.reason in LOST and (put := ev.put_of.get(key)):
-            lost_at[put["by"]] = min(put["t"], lost_at.get(put["by"], put["t"]))
+            lost_at[put["by"]] = min(float(put["t"]), lost_at.get(put["by"], NEVER))
     for end in ev.of("rank", "closed"):
-        since = lost_at.get(end["by"], end["t"])
-        last_put = max((e["t"] for e in ev.lives[end["by"]] if e["e"] == "put"), default=since)
+        since = lost_at.get(end["by"], NEVER)
+        last_put = max((e["t"] for e in ev.lives[end["by"]] if e["e"] == "put"), default=0.0)
         counts = [_lost_in(e) for e in readings if since < e["t"] < last_put - NOTICED_S]
         is_shown = any(count > counts[0] for count in counts)
         ev.check("Z3", not is_shown, f"{end['by']} finished, although status showed its samples lost")
