@@ -36,7 +36,7 @@ No replay that waited had a sample shed, and no trainer got a wrong one.
 **N320** has nothing to do with replays. A trainer that fetches ahead held a batch through its stager's restart, and the check then tried a `step` with no gradient on it.
 `step` does not look at the gradient of a batch that must miss, since an update may have cleared a sound loop's. The judge was not eased.
 
-**N321.** A replay's ranks do not wait for each other, and in seed 373 one ran three times as fast as two others. Its feeder was written off five times in a minute, and still held samples at the end.
+**N321.** A replay's ranks do not wait for each other, and in seed 373 one ran three times as fast as two others. Its feeder was written off again and again, and still held samples at the end.
 In a run of four plain ranks with one so fast, its feeder's share of a core rose from 0.06 to 0.26 in 100 s, while the others' stayed under 0.09. A fifth of that time was in `Loans.lending`, which lists every step of every attempt that the others have yet to reach.
 That fits seed 373, but was not measured there.
 
