@@ -23,6 +23,8 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
 | 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like [a gradient that was given up unread](steady-runs.md#a-gradient-that-was-given-up-unread), and was not traced. |
 
+[Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two of nine failed, by bugs 2055, N320 and N321. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
+
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 
 ### What a box left in the ring
@@ -68,6 +70,18 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 - No test of real processes calls `retrain(source="best")`, though one exports the best.
 - [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
 - Some new tests of real processes ran 5 to 13 times on crowded cores, and not 20: the benchmarks' tiny runs, the new Slurm tests, `test_long_validation`, `test_main` and `test_rare_shapes`.
+
+## Installing, and the last release's documents
+
+| Check | Commit | Result |
+|---|---|---|
+| The tutorial with its drill, and the guide to its results, from a wheel that was built from the source archive | 0c566996 | Passed, in a new environment outside the checkout |
+| The same from a `git+file://localhost/` URL, in another | 0c566996 | Passed |
+| The 15 walks of 29413084's `tests/docs`, on that release's documents | 0c566996 | 14 passed. The bridge's example is refused for lack of `may_block_writer`, as CHANGELOG.md says. |
+| That release's example of the plugin, and its `examples/fortran_mpi` | 90e001b5 | Refused for lack of `step` and of `whole`, as CHANGELOG.md says |
+
+The rest of its code blocks and examples are today's, word for word, but for two that were not run: Slurm's `--only training` with no `--simulation-job`, and `LightningTeamStrategy` with no `validation`. CHANGELOG.md has a row for each.
+Nothing that needs Slurm or a GPU was run, nor the physics examples. Both environments were given the CPU build of PyTorch first.
 
 ## The last whole check, at ee4dc825
 
