@@ -20,8 +20,8 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
-    "team": 0, "attached": 0, "fields": [], "rich": False, "long_fault": "", "overflows": False,
-    "replay": "", "debug": False,
+    "team": 0, "attached": 0, "fields": [], "rich": False, "by_id": False,
+    "long_fault": "", "overflows": False, "replay": "", "debug": False,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -178,6 +178,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "fields": _fields(seed),
         "rich": seed % 3 == 1,  # ranks ask `wants`, and put shared arrays, particles and weights
+        "by_id": seed % 2 == 0,  # if `rich`, the particles in tiles that span ranks are matched by id
         "replay": "" if seed % 10 == 5 else REPLAYS.get(seed % 11, ""),  # each rank is `headrace replay`
         "debug": seed % 22 in (0, 8) and not mix["calm"],  # the keepers are as under `headrace run --debug`
         "burst": 0,

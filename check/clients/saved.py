@@ -63,7 +63,7 @@ def _spanning(mix: Mix, kind: str, number: int, history: int, step: int) -> Save
     xs, ys = np.arange(*slab), np.arange(spanning.DOMAIN[1])
     arrays = {"u": data.field(kind, history, step, xs, ys)}
     if mix["rich"] and kind in data.RICH:
-        arrays |= data.uncut(history, step, xs, ys)
+        arrays |= data.uncut(history, step, xs, ys, mix["by_id"])
     due = {"n": len(spanning.owned(kind, step, slab)), "slab": slab, "nudge": 0}
     return SavedPut(arrays, {"ranks": ranks}, due, {"origin": (slab.first, 0)})
 
@@ -91,6 +91,8 @@ def write_kinds(path: Path, mix: Mix, saved: dict[str, SavedPut]) -> None:
             **(data.RULES | spanning.RULES).get(kind, {}),
             **(data.RICH.get(kind, {}) if mix["rich"] else {}),
         }
+        if "e/id" in put.arrays:
+            table["match"] = "id"
         if "shared" in table:
             table["shared"] = [f"{kind}/{name}" for name in table["shared"]]
         if kind in spanning.RULES:

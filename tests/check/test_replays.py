@@ -21,7 +21,14 @@ def test_two_seeds_in_eleven_replay_and_none_that_is_plain():
 
 @pytest.mark.parametrize("suffix", ["h5", "npz"])
 def test_the_files_have_every_kind_and_replay_reads_them(tmp_path, suffix):
-    mix = draw_mix(1, PLAIN | {"rich": True, "ghosts": True, "fields": ["field", "whole"], "targets": 3})
+    every = {
+        "rich": True,
+        "by_id": suffix == "h5",
+        "ghosts": True,
+        "fields": ["field", "whole"],
+        "targets": 3,
+    }
+    mix = draw_mix(1, PLAIN | every)
     for step in range(12):
         saved.write_step(tmp_path / f"{step}.{suffix}", puts := saved.puts(mix, 0, 5, 6, step))
     saved.write_kinds(tmp_path / "kinds.toml", mix, puts)
