@@ -193,11 +193,11 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
 
 def _for_replays(mix: Mix) -> Mix:
     """One that loses nothing needs these settings. Its buffers are small, so that it soon has to wait."""
-    settings = dict(mix["settings"])
-    if mix["replay"] == "lossless":
-        settings.pop("drops.max_age_s", None)
-        settings = {"staging.unseen_mb": 2 + mix["pad_kb"] / 4} | settings | {"staging.stock": "memory"}
-    return {"c_ranks": [], "settings": settings, "light": mix["light"] and mix["replay"] == "paced"}
+    if mix["replay"] != "lossless":
+        return {"c_ranks": []}
+    settings = {"staging.unseen_mb": 2 + mix["pad_kb"] / 4} | mix["settings"] | {"staging.stock": "memory"}
+    settings.pop("drops.max_age_s", None)
+    return {"c_ranks": [], "settings": settings, "light": False, "stop": not mix["calm"]}
 
 
 def _fields(seed: int) -> list[str]:

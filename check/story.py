@@ -109,7 +109,8 @@ def close(
     """Ends the run, perhaps with a fault in its closing, and waits for all but the `absent` to exit."""
     until(lambda: all(rank.life in c.seen.latest for rank in c.ranks), 10)
     c.search_disks("before the close")
-    _begin_ending(c, stop := stop or c.mix["members"] > 6)
+    may_fail = c.mix["replay"] == "lossless" and not c.mix["calm"]  # a rank that fails ends no stream
+    _begin_ending(c, stop := stop or c.mix["members"] > 6 or may_fail)
     for run in c.runs[1:]:
         _begin_ending(run, stop or fault)
     began, lives = now(), [trainer.life for trainer in c.trainers]

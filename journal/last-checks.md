@@ -23,7 +23,7 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
 | 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like [a gradient that was given up unread](steady-runs.md#a-gradient-that-was-given-up-unread), and was not traced. |
 
-[Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two of nine failed, by bugs 2055, N320 and N321. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
+[Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two failed by bugs 2055, N320 and N321, and three by faults of the check, which are mended. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
 
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 

@@ -17,7 +17,7 @@ The choice is the seed's remainder by 11, which has no factor in common with the
 
 ## What the seeds found
 
-They ran two or three at a time on three cores, with 20 to 70 s of faults. Ranks waited for a core in 0.72 to 0.93 of their calls' time.
+They ran at the commits from 405c08e7 to 3886190d, two or three at a time on three cores, with up to 70 s of faults. Ranks waited for a core in 0.52 to 0.93 of their calls' time.
 
 | Seed | Replay | It met | Result |
 |---|---|---|---|
@@ -30,6 +30,12 @@ They ran two or three at a time on three cores, with 20 to 70 s of faults. Ranks
 | 318 | Paced | An ensemble, teams, a resume, a restore | Passed |
 | 396, with two stagers | Loses nothing | A breakpoint, a resume, a dozen other faults | G10, and R4 for the same step: N320 |
 | 373, with one attached run and one keeper | Paced | Whole fields, a detach | D5 and R8 in the attached run: bug 2055, after N321 |
+| 22, with no followers | Loses nothing | A breakpoint, a resume, two restores | Passed |
+| 417, with one attached run and one keeper | Paced | An ensemble, faults in both runs | Passed |
+| 583 again, with particles matched by id | Loses nothing | A grey node, `forget` | R4 and R5, both faults of the new rules: see below |
+
+**Two wrong guesses about the check.** One was that a replay's failure names a reason of the final ledger. `status` showed `link_lost` for a killed stager's samples, and `lost` once it was written off, so either now stands for the other.
+The other was that SIGTERM always ends the stream. The check had started the ranks at different steps, they rightly failed for `piece_missing`, and the run rightly waited for them. With faults, such a run is now always ended by `stop`.
 
 No replay that waited had a sample shed, and no trainer got a wrong one.
 
@@ -48,9 +54,9 @@ Samples that a restore undoes do not fail it either, since `status` cannot tell 
 
 | Gap | Now |
 |---|---|
-| D4 took any death of the node's feeder for the cause of `no_feeder` | Not if one feeder, with no fault or close meanwhile, staged puts from before that start and from after it. That needs no limit in seconds, which a slow start on crowded cores would pass. |
+| D4 took any death of the node's feeder for the cause of `no_feeder` | Not if one feeder, with no fault or close meanwhile, staged puts from before that start and from after it. That needs no limit in seconds, which a slow start on crowded cores would pass. Only written records test the refusal. |
 | F8 had no plant | It has one |
-| `thinned` passed from a buffer that was full in bytes | With `stock = "memory"` none passes. Otherwise it stays: a full buffer can be thinned truly, and the rules for a limit in steps have never been tried on such runs. |
+| `thinned` passed from a buffer that was full in bytes | With `stock = "memory"` none passes, and a real run with 8,691 `buffer_full` had none. Otherwise it stays: a full buffer can be thinned truly, and the rules for a limit in steps have never been tried on such runs. |
 | D13 can miss a brief overload | It stays. The judge sees a keep rate only in its readings of `status`, so it can refuse a true drop. Mending that would be a new excuse. |
 | D5 excuses an attached run for up to 70 s after a fault | It stays. A shorter limit [refused true drops](outside-checks.md#causes-that-the-judge-now-asks-for). |
 | Q2 ended the holders of rings before it looked | There are no holders any more. What is left of bug 8039 needs a file system that hangs. |

@@ -67,6 +67,7 @@ def is_true_failure(ev: Evidence, exit: Event) -> bool:
     said, t = " ".join(exit["last"]), exit["t"]
     if named := re.search(r"Samples (were|may have been) dropped as ([\w, ]+):", said):
         true = {fate.reason for fate in ev.readings["final"].values()}
+        true |= set(LOST) if true & set(LOST) else set()  # a link's loss is its stager's once that is lost
         is_struck = any(
             each.began < t and each.kind != "trainer" and not each.is_absence for each in outages(ev)
         )
