@@ -18,8 +18,8 @@ In one record of 421 steps that plant now leaves 2.4 stretches, slack included, 
 
 | Tests | Runs | Failed |
 |---|---|---|
-| Seeds 4, 6 and 20 of the outside check, the aimed faults, the spoilt records, and the replays on a running system | 8 each | 0 |
-| Seed 3 | 8 | 1 |
+| Seeds 4, 6 and 20 of the outside check, the aimed faults, the spoilt records, and the replays on a running system | 8 to 12 each | 0 |
+| Seed 3 | 12 | 1 |
 | The new tiny benchmarks, and the tests of memory, traces and giving up | 7 to 9 each | 0 |
 | Most other files that start runs, Slurm's among them | 1 or 2 | 0 |
 
