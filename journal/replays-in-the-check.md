@@ -32,7 +32,7 @@ They ran at the commits from 405c08e7 to 3886190d, two or three at a time on thr
 | 373, with one attached run and one keeper | Paced | Whole fields, a detach | D5 and R8 in the attached run: bug 2055, after N321 |
 | 22, with no followers | Loses nothing | A breakpoint, a resume, two restores | Passed |
 | 417, with one attached run and one keeper | Paced | An ensemble, faults in both runs | Passed |
-| 583 again, with particles matched by id | Loses nothing | A grey node, `forget` | R4 and R5, both faults of the new rules: see below |
+| 583 again, with particles matched by id | Loses nothing | A grey node, `forget` | R4 and R5, both faults of the new rules: see below. It passed at 070fe5a8. |
 
 **Two wrong guesses about the check.** One was that a replay's failure names a reason of the final ledger. `status` showed `link_lost` for a killed stager's samples, and `lost` once it was written off, so either now stands for the other.
 The other was that SIGTERM always ends the stream. The check had started the ranks at different steps, they rightly failed for `piece_missing`, and the run rightly waited for them. With faults, such a run is now always ended by `stop`.
