@@ -46,17 +46,17 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
-| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, stragglers that cannot be cut off: see [where the time goes](where-the-time-goes.md). A lossy node (N84), standstills (N58), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, stragglers that cannot be cut off: see [where the time goes](where-the-time-goes.md). [Stolen time](stolen-time.md#what-stands-in-the-way-of-each-target) has each missed target. The mend of standstills (N58) has not run on machines. A lossy node (N84), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Fast links | Half of tuned Gloo's rate, for a target of twice. A stager's Python at 1 M is as it was, and libfabric was not begun. | [the exchange](exchange-roofline.md) |
 | The trainers' pace | The three mid-size cases gain 1.10 to 1.24, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built. [Particles that change rank](particles-across-boxes.md#across-ranks-n100) have targets in tiles, at 0.4 to 2 million a second, but not in bunches. | [spanning](spanning.md), [from C](spanning-from-c.md) |
-| Failures in the night | Fatal samples kill 9 trainers for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
+| Failures in the night | Fatal samples kill 9 or 10 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | The 500 ms | [One call for many boxes](many-boxes.md) takes only boxes of one shape, and no `domain`. Opening still [waits for a slow file system](slow-opening.md) (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 20 new seeds pass, but seed 13 once showed N203, which is not traced. Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
+| The outside check | 20 new seeds pass, but seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
 | Size | `src/` has 103,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
@@ -86,12 +86,12 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [conda](conda.md) |
-| Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [replays-in-the-check](replays-in-the-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [steady-runs](steady-runs.md), [excuses](excuses.md) |
+| Finding bugs | [last-checks](last-checks.md), [drain-with-samples-left](drain-with-samples-left.md), [when-every-holder-dies](when-every-holder-dies.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [replays-in-the-check](replays-in-the-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [steady-runs](steady-runs.md), [excuses](excuses.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md), [slices-by-the-grid](slices-by-the-grid.md) |
 | Cuts among stagers | [hails](hails.md) |
 | Slow nodes among crowded links | [crowded-links](crowded-links.md) |
 | A large grid under faults | [stale-statuses](stale-statuses.md) |
-| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [leaders-order](leaders-order.md), [offers](offers.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md), [where-the-time-goes](where-the-time-goes.md) |
+| Scale | [control](control.md), [measuring-the-tail](measuring-the-tail.md), [leaders-order](leaders-order.md), [offers](offers.md), [fair-yardstick](fair-yardstick.md), [modelled-links](modelled-links.md), [own-links](own-links.md), [where-the-time-goes](where-the-time-goes.md), [stolen-time](stolen-time.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
