@@ -83,6 +83,40 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 The rest of its code blocks and examples are today's, word for word, but for two that were not run: Slurm's `--only training` with no `--simulation-job`, and `LightningTeamStrategy` with no `validation`. CHANGELOG.md has a row for each.
 Nothing that needs Slurm or a GPU was run, nor the physics examples. Both environments were given the CPU build of PyTorch first.
 
+## The scripts of older bugs
+
+**Of 373 scripts, three show a bug, and those are listed: 2023, 7014 and 8007. None is left that cannot tell.** All ran once at 61d505b6, on a very crowded machine: 330 were right, 5 showed, and 38 could not tell.
+Of those 38, 3005 had timed out waiting for Slurm's requeue, and was right at its next two runs. Copies of the other 37 were mended, and each was right in the one run of its final form, on 61d505b6 or a later commit.
+
+| Scripts | What they met | The copy |
+|---|---|---|
+| 108, both of 307, 310, 714 | `--resume` takes the close's number | gives it |
+| 114, 115, 304 | An audit or export beside one keeper of three is refused | gives `--close 1`. In 304 the keeper that died early refuses with it and without. |
+| 106, 117 | Earlier checkpoints are kept | sets `checkpoint_history_mb = 0` |
+| 303, 804 | Of two nodes, one waits for the other (8044) | has three or four nodes |
+| 1001, 1002 | An earlier job's samples are not `fresh` after a retrain | counts them as they are served |
+| Two of 2020, and the particle in the next box | A kind that is matched by id needs `part` | numbers its puts |
+| 403, 407 | Pairs need a `step` | gives `@count` |
+| 4003, two of 4014, 7021, 603, 704, the moving window, the array of 2 GiB | The bridge refuses a writer that is outside the gate, or has ADIOS2 linked in | uses `--writer`, `headrace guard` or `may_block_writer` |
+| 405 | Pairs need `held_out_steps` of 2 | sets it |
+| 2028 | Pairs across a held-out stretch's edge are dropped: 8 to 15 of 120 | wants 90 pairs of a member where it wanted all. Its bounds on those held out are the same. |
+| 2018 | A teammate's loop raises after another's signal | catches that, and still wants every version committed |
+| 408, 814 | Fortran's `put` and an inner module have changed | follows them |
+| 322, 514 | Another schedule is refused | passes `restart_schedule=True`, and so **expects something else**: a count that begins at 0 |
+| 712 | Either standby may take charge, and the one with a hung disk gave way after a minute | hangs both, and watches for 42 s. The leader stayed at 48 MB through 233,000 puts. |
+| 715 | A new run waits for all its keepers | waits for the commit after the right file is in place |
+| 717 | The older release cannot read `run.toml` | takes the new keys out, and is refused at the handshake |
+
+Two showed something that is by design:
+
+- **7017** had no commit for 80 s, and made exactly 5 versions, in two runs. That was not starvation: it has two nodes, so it meets 8044. With three, the commit came after 15 s. The guide to teams promised more, and is corrected.
+- **The solver that blows up** and goes back is still replayed, since [nothing is deleted at a rewind](../docs/guides/forgetting.md). With `out.forget`, none of the last 200 batches had those steps.
+
+With `restart_schedule=True`, a loop reads a count of 0 at the version that it loaded, as in [bug 322](bugs/bug-322-scheduler-count-after-a-new-rate.md). That is now the schedule which it asked for, and the version's saved state keeps the old one.
+
+**Three were right for the wrong reason,** since they take any failure for a refusal: 104 had a bare `--resume`, one of 317 a module that has moved, and 406 a writer outside the gate. Mended, they are right too.
+They were found by reading each script's last line, so one that passes so without saying why would have been missed.
+
 ## The last whole check, at ee4dc825
 
 The rest of this page is of the release before 29413084: what was run on the code with teams, followers and the new round, and what it found. **The whole check did not pass.** Bugs were fixed as the checks found them, so the rows are of several commits; ee4dc825 has all the fixes.
