@@ -10,6 +10,7 @@ from check.records import Event
 
 FOR_LOAD = ("keep_rate", "buffer_full", "thinned", "ring_full", "deadline", "too_old", "lagged")
 LOST = ("lost", "link_lost")
+NO_LOSS = ("no_target", "held_out_overlap", "non_finite", "skipped", "forgotten", "rolled_back")
 WAIT_FOR_NODE_S = 60
 NOTICED_S = 30  # a replay reads the ledger for itself, and not at every look
 
@@ -66,13 +67,18 @@ def is_true_failure(ev: Evidence, exit: Event) -> bool:
         return False
     said, t = " ".join(exit["last"]), exit["t"]
     if named := re.search(r"Samples (were|may have been) dropped as ([\w, ]+):", said):
-        true = {fate.reason for fate in ev.readings["final"].values()}
+        fates = ev.readings["final"].items()
+        true = {fate.reason for key, fate in fates if ev.put_of.get(key, exit)["t"] <= t} - set(NO_LOSS)
         true |= set(LOST) if true & set(LOST) else set()  # a link's loss is its stager's once that is lost
         is_struck = any(
             each.began < t and each.kind != "trainer" and not each.is_absence for each in outages(ev)
         )
         return set(named[2].split(", ")) <= true | set(LOST if named[1] != "were" and is_struck else ())
-    return "The trainers have gone" in said and any(
-        each.ended - each.began > WAIT_FOR_NODE_S and each.overlaps(t - WAIT_FOR_NODE_S, t)
+    since = t - WAIT_FOR_NODE_S
+    were_away = any(
+        each.ended - each.began > WAIT_FOR_NODE_S and each.overlaps(since, t)
         for each in outages(ev)
+        if each.kind not in ("keeper", "feeder")
     )
+    trained = any(e["how"] == "update" and since < e["t"] < t - NOTICED_S for e in ev.events["version"])
+    return "The trainers have gone" in said and were_away and not trained

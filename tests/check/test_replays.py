@@ -76,6 +76,7 @@ def test_a_replay_that_skips_sheds_or_hides_a_loss_is_caught(case, broken):
     [
         ("Samples were dropped as lost: see", "lost", True),
         ("Samples were dropped as lost: see", "no_target", False),
+        ("Samples were dropped as no_target: see", "no_target", False),
         ("Samples may have been dropped as lost: see", "no_target", False),
         ("The trainers have gone before the replay's end", "lost", False),
         ("Step 3 lost samples as keep_rate: give", "keep_rate", False),
@@ -84,3 +85,22 @@ def test_a_replay_that_skips_sheds_or_hides_a_loss_is_caught(case, broken):
 def test_a_replay_may_fail_only_for_what_the_records_show(said, reason, is_true):
     exit = {"life": "rank-0.1", "t": 99, "last": [said]}
     assert replaying.is_true_failure(evidence(reason=reason), exit) == is_true
+
+
+def test_a_loss_of_what_was_put_later_explains_no_failure():
+    exit = {"life": "rank-1.1", "t": -1, "last": ["Samples were dropped as lost: see"]}
+    assert not replaying.is_true_failure(evidence(reason="lost"), exit)
+
+
+@pytest.mark.parametrize(
+    ("role", "updated_at", "is_true"),
+    [("trainer", 5, True), ("stager", 5, True), ("trainer", 50, False), ("feeder", 5, False)],
+)
+def test_the_trainers_have_gone_only_if_none_trained(role, updated_at, is_true):
+    events = [
+        {"e": "exit", "t": 10, "life": f"{role}-0.1", "node": "n"},
+        {"e": "spawn", "t": 120, "life": f"{role}-0.2", "node": "n"},
+        {"e": "version", "t": updated_at, "how": "update"},
+    ]
+    exit = {"life": "rank-0.1", "t": 99, "last": ["The trainers have gone before the replay's end"]}
+    assert replaying.is_true_failure(evidence(events=events), exit) == is_true

@@ -66,5 +66,7 @@ def test_the_next_feeder_sends_the_last_steps_and_the_ending_of_a_rank_that_ends
         )
         ending = RankClosed(0, receipt.incarnation, "finished")
         assert other.keeper.of(RankClosed, heir) == [ending]
-        assert all(row == ending for row in other.keeper.of(RankClosed))
+        assert all(
+            other.keeper.of(RankClosed, each) in ([], [ending]) for each in other.keeper.rows_by_writer
+        )
         assert arrived(other) == {0, 1, 2, 3}

@@ -51,6 +51,21 @@ def test_no_call_waits_for_its_note_but_the_exit_does(make_world, monkeypatch, f
     assert len(notes_of_node(world.run, "node")) == (feeder == "absent")
 
 
+def test_an_opening_and_a_close_each_wait_for_their_note(world, monkeypatch):
+    """Since the rank may be killed once they return. Here an errand is run only by the wait for it."""
+    errands = []
+
+    def run_errands(most_s=1.0):
+        while errands:
+            errands.pop(0)()
+
+    monkeypatch.setattr("headrace.producer.producer.start_errand", errands.append)
+    monkeypatch.setattr("headrace.producer.producer.await_errands", run_errands)
+    with world.producer():
+        assert notes_of_node(world.run, "node")
+    assert endings_of_node(world.run, "node")
+
+
 # No thread ends, so whichever could take the signal is still there when it comes.
 SHIELDED_RANK = """
 import os, signal, sys, time

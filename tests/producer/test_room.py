@@ -174,6 +174,7 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
             sent[block.span.put.kind] += len(block.span) / block.span.put.count
             block.put.answered(block, 5, taken=True)
         drain()
+        assert step != 999 or min(sent[kind] for kind in order) > 80
     assert 4 * 80 < min(sent.values()) <= max(sent.values()) < 0.67 / 0.45 * min(sent.values())
 
 

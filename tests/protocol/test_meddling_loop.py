@@ -75,6 +75,7 @@ UPDATE = Update(Decision(2, STATE), 0, newest=2)
     "events",
     [
         [STEPPED, Dismiss()],
+        [ev.Stepped(1, loss=float("nan")), Dismiss()],
         [STEPPED, UPDATE],
         [STEPPED, ev.Leaving()],
         [STEPPED, ev.LinkBroke(), ev.Detached()],

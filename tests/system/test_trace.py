@@ -30,6 +30,9 @@ def test_a_trace_of_a_live_run_has_every_process_in_causal_order(tmp_path):
     chains = [each for node in (0, 1) for each in chains_on(node, titles, events)]
     assert len({number for number, _ in chains}) >= 4
     assert [(number, times) for number, times in chains if times != sorted(times)] == []
+    for number, times in chains:  # nor is a node whose own gradient has missed the round ahead of the swap
+        updates = (e for e in events if e["name"] in CHAIN[-2:] and e["args"]["round"] == number)
+        assert min(event["ts"] for event in updates) >= times[CHAIN.index("swapped")]
 
 
 def chains_on(node, titles, events):
