@@ -71,6 +71,51 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 - [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
 - Some new tests of real processes ran 5 to 13 times on crowded cores, and not 20: the benchmarks' tiny runs, the new Slurm tests, `test_long_validation`, `test_main` and `test_rare_shapes`.
 
+## A separate recorder and judge
+
+**At c7801bbd, six runs with 248 faults broke no promise that was checked.** The recorder and its judge share no code with `check/`, and were written from the guarantees and the manual. They are not kept here.
+
+Each run had 3 keepers, 3 or 4 stagers with a trainer each, and 4 ranks on 2 feeders, in a network namespace on five crowded cores. Ranks used `put`, `put_boxes`, and pairs in a `domain`, and recorded each receipt and each sample's checksum.
+Trainers recorded each batch, outcome, update and hash of their weights and momentum. Each gradient had coordinates of its own, so an update shows who is in it.
+Ranks, feeders, stagers, trainers, keepers, the leader and all trainers at once were each killed, paused for 2 or 7 s, and sent SIGTERM. Everything was paused, and killed. Each run had a retrain and a resume.
+
+| Runs | Faults in each | Offered | Used | Versions | Longest block, raw | Longest recovery |
+|---|---|---|---|---|---|---|
+| 2 | 24, one at a time | 406,470 | 10 and 16% | 2,244 | 125 ms | 8.7 s |
+| 4, with 500,000 more parameters | 50: two at once, and one at each stop | 803,352 | 4 to 8% | 2,214 | 121 ms | 9.5 s |
+
+| Promise | What was checked |
+|---|---|
+| P1 | Each step's time in calls. No rank raised. Each sample of a receipt has a fate, with the receipt's reason, or lies in an open range. The ledger invents none. |
+| P2 | The samples that the ledger calls used, and their versions, are exactly those of the surviving updates. None is fresh twice. `rolled_back` is true, and `lost` names a node that was struck. |
+| P3 | One hash for each version, moves of +1, and no gradient from another base. Plain PyTorch, given the surviving updates, reaches the same bits at each version, and the export's. |
+| P4 | No commit that `status` or a trainer showed went back, or was undone but by the retrain. That gave its checkpoint's bits a higher number. |
+| P5 | Each gradient is whole, weighted by its samples, and in at most one version. Its outcome was true. |
+| Others | Exact bytes, dtype, shape, position, halo and target. No held-out step is trained on. No sample in the run's directory before the close, and then only in `carry-over`. A resume replays the first job. Versions came again after each fault. |
+
+The shares that were used differed by at most 0.7 points between ranks, and 1.2 between kinds. Six violations were planted, in each of two records, and all were seen: a sample's bytes, a hash, a gradient applied twice, a fate, a block and a commit.
+The judge itself was wrong twice. It did not know that a saved sample which a retrain undid is used again without being `fresh`, as the guarantees say. And it counted its own kill of a stager as a bad exit.
+
+**Not checked:** partitions, power loss, lost or old disks, slow links; the cost of a pause; a light load; whether `buffer_full` and `thinned` were true; bias over time; sockets, memory and bytes moved; strangers; the quality of learning; long runs; launchers and their exit status; teams, GPUs, C, Fortran, the plugin and ragged fields.
+
+### A second reading of the changes since 61d505b6
+
+| Changed | Verdict |
+|---|---|
+| `is_true_failure`, a new excuse for a replay's exit | Too wide. It took a drop that is no loss, such as `no_target`; a loss of what was put later; and any long outage for gone trainers, even while others trained. All three are now refused, and seed 396's ten failures still pass. It still takes a loss from before that replay began, and "may have been" after any earlier blow but a trainer's. |
+| `OWN_RANKS_ONLY` | As strict for other seeds. But the 2 seeds in 11 that replay have lost five faults and their C ranks, and one that is lossless under faults always ends by `stop`. No seed of `tests/check` is among them. |
+| D4, D13, I1 and L6 | As strict, or stricter |
+| The waits for notes in `tests/producer` | They no longer saw a call that returns without waiting for its note. A new test does, with no clock, for Python's opening and close. Nothing does for C's, or for the note of an overrun. |
+| `test_outlasting.py` | It no longer saw the old feeder write an ending twice, and now does. |
+| `test_room.py` | The same bounds over four times the steps could hide a poor start. The floor is checked at step 1,000 again. The ratio there is not, as chance could fail it. |
+| `test_gateway.py` | It no longer saw a large swap get no more time, and now does. It cannot see a first deadline that is too short, which takes a clock. |
+| `test_trace.py` | It no longer looked at a node whose gradient missed the round. That node's update must again follow the swap. |
+| `test_meddling_loop.py` | Stricter, but it had lost the case of a finite gradient whose loss is NaN. That is back. |
+| `stock = "memory"`, in `tests/meshes` and `tests/windows` | These three cannot see false shedding after a feeder's death. That takes a clock, so they stay. `tests/spanning/test_running.py` and D13 see it under the default. |
+| Hypothesis's fixed examples | As strict in one run, but later runs search no further. The last bug took 1,500 examples, so search by hand now and then. |
+| Seeding before each test | It blunts no test that we found. Two models that are built in turn still differ, and child processes are not seeded. A model that is built before a test's own `manual_seed(0)` would now be the twin of the next. A hook found such a call in three tests of `tests/trainer`, all before data and none before a model. The other folders were only read. |
+| `test_giving_up.py`, `test_plain_twin.py`, and the waits in `tests/meshes` and `tests/fanout/test_running.py` | As strict, or stricter |
+
 ## Installing, and the last release's documents
 
 | Check | Commit | Result |
