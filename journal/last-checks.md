@@ -73,7 +73,7 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 
 ## A separate recorder and judge
 
-**At c7801bbd, six runs with 248 faults broke no promise that was checked.** The recorder and its judge share no code with `check/`, and were written from the guarantees and the manual. They are not kept here.
+**At c7801bbd, eight runs with 358 faults broke no promise that was checked.** The recorder and its judge share no code with `check/`, and were written from the guarantees and the manual. They are not kept here.
 
 Each run had 3 keepers, 3 or 4 stagers with a trainer each, and 4 ranks on 2 feeders, in a network namespace on five crowded cores. Ranks used `put`, `put_boxes`, and pairs in a `domain`, and recorded each receipt and each sample's checksum.
 Trainers recorded each batch, outcome, update and hash of their weights and momentum. Each gradient had coordinates of its own, so an update shows who is in it.
@@ -83,6 +83,7 @@ Ranks, feeders, stagers, trainers, keepers, the leader and all trainers at once 
 |---|---|---|---|---|---|---|
 | 2 | 24, one at a time | 406,470 | 10 and 16% | 2,244 | 125 ms | 8.7 s |
 | 4, with 500,000 more parameters | 50: two at once, and one at each stop | 803,352 | 4 to 8% | 2,214 | 121 ms | 9.5 s |
+| 2, like those | 55: also three keepers' directories deleted, in turn, and a second kill of everything | 431,598 | 7 and 8% | 1,591 | 118 ms | 10.0 s |
 
 | Promise | What was checked |
 |---|---|
@@ -96,7 +97,7 @@ Ranks, feeders, stagers, trainers, keepers, the leader and all trainers at once 
 The shares that were used differed by at most 0.7 points between ranks, and 1.2 between kinds. Six violations were planted, in each of two records, and all were seen: a sample's bytes, a hash, a gradient applied twice, a fate, a block and a commit.
 The judge itself was wrong twice. It did not know that a saved sample which a retrain undid is used again without being `fresh`, as the guarantees say. And it counted its own kill of a stager as a bad exit.
 
-**Not checked:** partitions, power loss, lost or old disks, slow links; the cost of a pause; a light load; whether `buffer_full` and `thinned` were true; bias over time; sockets, memory and bytes moved; strangers; the quality of learning; long runs; launchers and their exit status; teams, GPUs, C, Fortran, the plugin and ragged fields.
+**Not checked:** partitions, power loss, old or damaged disks, slow links; the cost of a pause; a light load; whether `buffer_full` and `thinned` were true; bias over time; sockets, memory and bytes moved; strangers; the quality of learning; long runs; launchers and their exit status; teams, GPUs, C, Fortran, the plugin and ragged fields.
 
 ### A second reading of the changes since 61d505b6
 
