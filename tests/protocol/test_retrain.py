@@ -17,6 +17,7 @@ from headrace.core.messages import (
     Collect,
     Dismiss,
     FileChunk,
+    Gradient,
     Save,
     Saved,
     Snapshot,
@@ -138,6 +139,41 @@ def test_a_stager_that_leaves_hands_on_what_it_has_yet_to_serve_again(source, is
         run.start("stager-0")
         until_training(run, new)
         run.wait(5)
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+@contextmanager
+def retrained_after_the_last_put(homes):
+    """Yields the first stager's buffer too, which has nothing unseen."""
+    with trained(homes, stagers=2, **ROOMY) as run:
+        run.pause("rank-0")
+        buffer = run.site.posts["stager-0"].program._shuffler.buffer
+        run.wait(1)
+        run.until("all are used", lambda: not (buffer.ready or buffer.served), within_s=30)
+        begin(run, "scratch")
+        run.until("samples wait to be served again", lambda: buffer.undone.samples, within_s=30)
+        yield run, buffer
+
+
+def test_a_drain_waits_for_the_last_batch_that_is_served_again():
+    with retrained_after_the_last_put((0,)) as (run, buffer):
+        run.stop()
+        run.resume("rank-0")
+        run.until("the last is served", lambda: not buffer.undone.samples, within_s=30)
+        hold = run.hold(Gradient)
+        run.wait(2)
+        hold.release()
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_a_stager_that_leaves_hands_on_the_batch_that_it_has_just_served_again():
+    with retrained_after_the_last_put((0, 1)) as (run, _):
+        run.next(Gradient, to="stager-0")
+        end_politely(run, "stager-0")
+        run.resume("rank-0")
+        run.start("stager-0")
+        run.wait(5)
+        until_training(run, begin(run, "scratch"))
         assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
 
 

@@ -46,7 +46,8 @@ class Parting(Receiver):
             return True
         if not ((takers := shuffler.find_takers()) or self._keepers or is_in_touch):
             return True
-        is_still = not (shuffler.has_senders or shuffler.buffer.served)  # so the reservoirs grow no more
+        # So the reservoirs grow no more.
+        is_still = not (shuffler.has_senders or shuffler.buffer.served or self._trainers.redoing)
         if takers and not self._has_bequeathed and (is_still or waited > 1 / 2):
             self._has_bequeathed = True
             self._giver.bequeath(takers)

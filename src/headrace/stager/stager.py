@@ -396,7 +396,7 @@ class Stager(Receiver):
                 blank_after=min((each.replica.furthest for each in blank), default=-1),
             ),
             samples=SampleStatus(
-                unseen=self._shuffler.held_samples + undone
+                unseen=self._shuffler.held_samples + undone + trainers.redoing
                 if assignment.phase is Phase.DRAINING
                 else buffer.ready,
                 passing=self._shuffler.passing_samples if assignment.phase is Phase.DRAINING else 0,

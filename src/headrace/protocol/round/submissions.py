@@ -96,6 +96,12 @@ class Submissions:
         return [partial for partial, _ in self._sealed.values()]
 
     @property
+    def batches(self) -> list[ServedBatch]:
+        """Those of the gradients that have yet to be judged."""
+        sealed = (each for _, members in self._sealed.values() for each in members)
+        return [each.batch for each in (*self._waiting.values(), *sealed)]
+
+    @property
     def waiting(self) -> int:
         return len(self._waiting)
 

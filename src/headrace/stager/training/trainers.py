@@ -117,6 +117,13 @@ class Trainers(Receiver):
         )
         return (*silent, *(Absent("", version, now - at) for version, at in self._unattached))
 
+    @property
+    def redoing(self) -> int:
+        """How many of the samples that a retrain has undone are in batches whose fate is not known yet."""
+        held = (batch for session in self.sessions.values() for batch in session.supply.batches.values())
+        live = (batch for batch in (*held, *self.submissions.batches) if not batch.revoked)
+        return sum(draw.hi - draw.lo for batch in live for draw in batch.draws if draw.is_redone)
+
     def is_staying(self, trainer: int) -> bool:
         """Whether it is attached, busy or not, and has not asked to leave."""
         sessions = (each for each in self.sessions.values() if each.trainer == trainer)
