@@ -23,6 +23,8 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
 | 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like [a gradient that was given up unread](steady-runs.md#a-gradient-that-was-given-up-unread), and was not traced. |
 
+[Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two failed by bugs 2055, N320 and N321, and three by faults of the check, which are mended. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
+
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
 
 ### What a box left in the ring
@@ -68,6 +70,52 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 - No test of real processes calls `retrain(source="best")`, though one exports the best.
 - [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
 - Some new tests of real processes ran 5 to 13 times on crowded cores, and not 20: the benchmarks' tiny runs, the new Slurm tests, `test_long_validation`, `test_main` and `test_rare_shapes`.
+
+## Installing, and the last release's documents
+
+| Check | Commit | Result |
+|---|---|---|
+| The tutorial with its drill, and the guide to its results, from a wheel that was built from the source archive | 0c566996 | Passed, in a new environment outside the checkout |
+| The same from a `git+file://localhost/` URL, in another | 0c566996 | Passed |
+| The 15 walks of 29413084's `tests/docs`, on that release's documents | 0c566996 | 14 passed. The bridge's example is refused for lack of `may_block_writer`, as CHANGELOG.md says. |
+| That release's example of the plugin, and its `examples/fortran_mpi` | 90e001b5 | Refused for lack of `step` and of `whole`, as CHANGELOG.md says |
+
+The rest of its code blocks and examples are today's, word for word, but for two that were not run: Slurm's `--only training` with no `--simulation-job`, and `LightningTeamStrategy` with no `validation`. CHANGELOG.md has a row for each.
+Nothing that needs Slurm or a GPU was run, nor the physics examples. Both environments were given the CPU build of PyTorch first.
+
+## The scripts of older bugs
+
+**Of 373 scripts, three show a bug, and those are listed: 2023, 7014 and 8007. None is left that cannot tell.** All ran once at 61d505b6, on a very crowded machine: 330 were right, 5 showed, and 38 could not tell.
+Of those 38, 3005 had timed out waiting for Slurm's requeue, and was right at its next two runs. Copies of the other 37 were mended, and each was right in the one run of its final form, on 61d505b6 or a later commit.
+
+| Scripts | What they met | The copy |
+|---|---|---|
+| 108, both of 307, 310, 714 | `--resume` takes the close's number | gives it |
+| 114, 115, 304 | An audit or export beside one keeper of three is refused | gives `--close 1`. In 304 the keeper that died early refuses with it and without. |
+| 106, 117 | Earlier checkpoints are kept | sets `checkpoint_history_mb = 0` |
+| 303, 804 | Of two nodes, one waits for the other (8044) | has three or four nodes |
+| 1001, 1002 | An earlier job's samples are not `fresh` after a retrain | counts them as they are served |
+| Two of 2020, and the particle in the next box | A kind that is matched by id needs `part` | numbers its puts |
+| 403, 407 | Pairs need a `step` | gives `@count` |
+| 4003, two of 4014, 7021, 603, 704, the moving window, the array of 2 GiB | The bridge refuses a writer that is outside the gate, or has ADIOS2 linked in | uses `--writer`, `headrace guard` or `may_block_writer` |
+| 405 | Pairs need `held_out_steps` of 2 | sets it |
+| 2028 | Pairs across a held-out stretch's edge are dropped: 8 to 15 of 120 | wants 90 pairs of a member where it wanted all. Its bounds on those held out are the same. |
+| 2018 | A teammate's loop raises after another's signal | catches that, and still wants every version committed |
+| 408, 814 | Fortran's `put` and an inner module have changed | follows them |
+| 322, 514 | Another schedule is refused | passes `restart_schedule=True`, and so **expects something else**: a count that begins at 0 |
+| 712 | Either standby may take charge, and the one with a hung disk gave way after a minute | hangs both, and watches for 42 s. The leader stayed at 48 MB through 233,000 puts. |
+| 715 | A new run waits for all its keepers | waits for the commit after the right file is in place |
+| 717 | The older release cannot read `run.toml` | takes the new keys out, and is refused at the handshake |
+
+Two showed something that is by design:
+
+- **7017** had no commit for 80 s, and made exactly 5 versions, in two runs. That was not starvation: it has two nodes, so it meets 8044. With three, the commit came after 15 s. The guide to teams promised more, and is corrected.
+- **The solver that blows up** and goes back is still replayed, since [nothing is deleted at a rewind](../docs/guides/forgetting.md). With `out.forget`, none of the last 200 batches had those steps.
+
+With `restart_schedule=True`, a loop reads a count of 0 at the version that it loaded, as in [bug 322](bugs/bug-322-scheduler-count-after-a-new-rate.md). That is now the schedule which it asked for, and the version's saved state keeps the old one.
+
+**Three were right for the wrong reason,** since they take any failure for a refusal: 104 had a bare `--resume`, one of 317 a module that has moved, and 406 a writer outside the gate. Mended, they are right too.
+They were found by reading each script's last line, so one that passes so without saying why would have been missed.
 
 ## The last whole check, at ee4dc825
 
