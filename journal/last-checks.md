@@ -71,6 +71,23 @@ and the bound on the sum of 1 / `chance` in `tests/puts`, which is wider only fo
 - [The fix for one hiccup](slow-nodes.md#one-hiccup-was-charged-twice) is partial: a slice that is first seen at the decision is still charged in full. Only `test_lockout` covers it.
 - Some new tests of real processes ran 5 to 13 times on crowded cores, and not 20: the benchmarks' tiny runs, the new Slurm tests, `test_long_validation`, `test_main` and `test_rare_shapes`.
 
+## The newest features, tried from their documents
+
+At c9cffe8a, as real processes on four crowded cores, against values worked out in plain NumPy. Each case ran once. No sample had a wrong byte, position or target.
+
+| Tried | Result |
+|---|---|
+| Particles matched by id: 33 random declarations, of 1 to 3 axes, periodic or not, with windows, coarsening, weights, two species, repeated and extreme ids, moving boxes and empty ranks | Right. Some also had a rewind with `forget`, held-out steps, a resume with saved samples, or an attached run that lagged. Under overload the sum of 1/`chance` was 0.99 to 1.09 for each weight. |
+| The same through `headrace replay` of HDF5 on 1 to 4 ranks, and through the plugin on 3 | Right, for four and five declarations. openPMD was not tried. |
+| `put_boxes` with windows, ghosts, shared arrays, odd strides, a rewind, `forget`, `wants`, an ensemble, an attached run and a killed feeder; from C with negative strides; from Fortran with sections and `components` | Right, and so were the receipts and the ledger's totals. |
+| 100,000 boxes a step in Python, and 600,000 in C | The sum of 1/`chance` was 0.89 to 1.08 in most steps. It was 0 to 0.4 in the first two or three (807), and 0 to 0.75 in steps that were unexpectedly short of time or of records. With 20,000 windows, an attached run and a killed feeder, most steps were such. |
+| 100,000 pairs in 1, 2, 10 and 100 calls | The audit's first step took 461, 559, 498 and 568 ms: **N341**. Later steps took at most 361. |
+| A retrain just before the stream's end, with and without a stager's SIGTERM | **[N340](bugs/retrain-drops-a-bequest.md), now mended.** All 1,120 samples were then used again and saved. |
+| An attached run of eight kinds with particles, whose stager was paused for 4.5 s | **2055:** 921 of 3,200 were `run_ended`, though its feeder served the first run for 7 s more. |
+| Two samples and a step that kill; weights that kill, with and without a retrain | Just the guilty were `fatal` or `fatal_put`, and none under such weights. A run's only trainer was given up after two such samples within 35 s, and the run ended with that error. |
+| `forget` from all ranks, from some, from one member, after a restart, and in a job with fewer ranks | `unsure_forgets` named the steps whenever a bad sample was left in the save. It also does if ranks name different steps. |
+| A late gradient that is not finite, in a trainer and in one teammate | Always `"refused"`, or `"missed"` under a `GradScaler`, and teammates agreed. |
+
 ## Installing, and the last release's documents
 
 | Check | Commit | Result |
