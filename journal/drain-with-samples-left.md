@@ -16,4 +16,4 @@ These are all the ways in which the leader ends a drain with samples left:
 
 **What changed.** The leader now logs how many samples a drain leaves, and why. A next sighting needs only that line: if there is none, the feeder dropped them.
 
-**2055 was left.** An outlet could go on for as long as its stagers take anything. But the first run's close waits for it, so one slow link to an attached run would hold the simulation's nodes for as long as a ring takes on that link: 17 minutes for 1 GB at 1 MB/s.
+**2055 was left then,** and [narrowed later](bugs/bug-2055-attached-runs-last-samples.md). An outlet could go on for as long as its stagers take anything. But the first run's close waits for it, so one slow link to an attached run would hold the simulation's nodes for as long as a ring takes on that link: 17 minutes for 1 GB at 1 MB/s.

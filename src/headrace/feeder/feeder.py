@@ -108,6 +108,10 @@ class Feeder:
         return is_unread or not self._sender.drained or self.spanning.holds_boxes
 
     @property
+    def is_sending(self) -> bool:
+        return not self._sender.drained
+
+    @property
     def readers(self) -> list[RingReader]:
         return [source.reader for source in self._sources]
 

@@ -48,7 +48,9 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.05
 LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
-SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
+QUIET_S, FILE_S = 5.0, 2.0  # once the stream has ended: for an outlet to send again, and to file the rest
+# For which they may hold up the first run's drain. Its last batch waits too, and a stop's patience is 30 s.
+LONGEST_WAIT_S = 15.0
 LAG_RATIO = 2  # of what a run that lags has left to send of a ring, to the least that any has
 MOST_COPIES_BYTES = 64 * MB  # of a run that lags. The other runs wait while they are made.
 MOST_KEPT_RINGS = 64  # of ranks that have gone, with samples that some run has yet to send
@@ -83,6 +85,9 @@ class Outlets:
         self._rings: dict[RingSource, SharedRing] = {}
         self._endings: deque[RankClosed] = deque(maxlen=MOST_ENDINGS)
         self._stopped_at = inf  # the stream
+        self._first_sent_at = -inf  # when the first run last had samples on their way
+        self._cut_at = inf  # when the outlets' time to send was found to be up
+        self._must_hurry = False
         self._is_ticking = self._is_sharing_out = self._is_closed = False
         self._complain = ThrottledLog()
         self._outlasts_first: bool | None = None  # settled when the first run stops
@@ -136,11 +141,28 @@ class Outlets:
             self._outlasts_first = outlasts_close(self._run)
         return self._outlasts_first and self._stopped_at == inf
 
-    def are_done(self) -> bool:
+    def are_done(self, must_hurry: bool = False) -> bool:
         """Says that the stream has stopped, and asks whether this process may end."""
         self._stopped_at = min(self._stopped_at, now := self._host.now())
-        is_late = now > self._stopped_at + SEND_S + FILE_S
+        self._must_hurry |= must_hurry
+        is_late = self._is_time_up(now) and now > self._cut_at + FILE_S
         return is_late or all(outlet.feeder.has_filed_all for outlet in self._outlets.values())
+
+    def _is_time_up(self, now: float) -> bool:
+        """Outlets send for as long as the first run does, and then while any still moves, up to a limit.
+
+        A first run that closes, as at a stop's deadline, ends that.
+        """
+        if self._first.is_sending and self._first.is_heard:
+            self._first_sent_at = now
+        since = max(self._stopped_at, self._first_sent_at, self._first.sent_at)
+        moved_at = max([since, *(outlet.feeder.sent_at for outlet in self._outlets.values())])
+        due_at = min(moved_at + QUIET_S, since + LONGEST_WAIT_S)
+        if self._must_hurry or self._first.has_signed_off:
+            due_at = self._stopped_at + QUIET_S
+        if now > due_at:
+            self._cut_at = min(self._cut_at, now)
+        return self._cut_at <= now
 
     def unfinished_readers(self) -> list[RingReader]:
         """Those of which an attached run has yet to send some sample, or to file some record."""
@@ -271,7 +293,7 @@ class Outlets:
         now = self._host.now()
         for name, outlet in list(self._outlets.items()):
             feeder = outlet.feeder
-            is_due = now > self._stopped_at + (SEND_S if feeder.holds_samples else 0.0)
+            is_due = now > self._stopped_at and (self._is_time_up(now) or not feeder.holds_samples)
             if is_due or outlet.withdrawn_at <= now:
                 feeder.leave(at_once=True)
             if feeder.has_filed_all:

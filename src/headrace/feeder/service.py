@@ -79,7 +79,11 @@ def _serve(
     """One feeder's life. Returns why another must follow, if one must. `rings` pass from one to the next."""
 
     def end() -> None:
-        if service.outlets.goes_on() or service.feeder.is_outdated or service.outlets.are_done():
+        if (
+            service.outlets.goes_on()
+            or service.feeder.is_outdated
+            or service.outlets.are_done(must_hurry=True)
+        ):
             real.stop()
         else:
             real.after(SIGNAL_S, end)
@@ -116,8 +120,9 @@ def _leave_at_signals(host: RealHost, feeder: Feeder, outlets: Outlets) -> None:
         signal.signal(number, lambda number, frame: received.add(number))
 
     def look() -> None:
-        if received and outlets.are_done():
-            feeder.leave(at_once=signal.SIGUSR2 in received)
+        at_once = signal.SIGUSR2 in received
+        if received and outlets.are_done(must_hurry=at_once):
+            feeder.leave(at_once)
         host.after(SIGNAL_S, look)
 
     look()
