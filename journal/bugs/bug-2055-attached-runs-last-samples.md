@@ -16,4 +16,4 @@ A first run that closes, and `SIGUSR2`, bring back the 5 s from the stream's end
 
 **What is left.** An attached run that is over 15 s behind the first, or silent for 5 s after it, still loses the rest. So the row stays, narrower. The second option would remove it.
 
-**Test.** `tests/fanout/test_last_samples.py`.
+**Test.** `tests/fanout/test_last_samples.py`. As real processes, once each, with both runs' stagers paused until 8 s after the stream's end: 4,800 of the attached run's samples were `run_ended` before, and none after.
