@@ -162,6 +162,8 @@ def test_a_version_that_comes_while_fetching_ahead_makes_only_a_gradient_already
     following = next(batches)
     assert trainer.version == 1
     if begun == "forward":
+        with pytest.raises(headrace.HeadraceError, match="has a gradient"):  # the update cleared none
+            trainer.step(loss, held)
         loss.backward()  # autograd does not notice that the weights have changed, as it saved none
     outcome = trainer.step(backward(model, held) if loss is None else loss, held)
     assert outcome.status == ("applied" if begun == "nothing" else "missed")
@@ -185,6 +187,28 @@ def test_a_step_without_a_gradient_raises_and_one_set_by_hand_counts(site):
     model.bias.grad, before = captured, model.bias.item()
     assert trainer.step(1.0).version == 2
     assert model.bias.item() == pytest.approx(before - 0.02)
+
+
+def test_a_step_without_a_gradient_raises_even_if_its_batch_could_not_have_counted(site):
+    def refused(batch):
+        with pytest.raises(headrace.HeadraceError, match="No trained parameter has a gradient"):
+            trainer.step(0.0, batch)
+
+    site.put(24)
+    model, trainer = site.trainer()
+    backward(model, next(trainer.batches(4)))  # the next loop drops this gradient with its batch
+    batches = trainer.batches(4)
+    first, second, third, last = (next(batches) for _ in range(4))
+    trainer._link.disconnect()
+    refused(first)
+    assert trainer.step(backward(model, first), first).status == "missed"
+    refused(second)
+    backward(model, second)
+    trainer.skip(second)
+    refused(third)
+    trainer.skip(third)
+    trainer.close()
+    assert trainer.step(0.0, last).status == "missed"
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

@@ -1,7 +1,9 @@
 """A team agrees on the fate of a gradient that it gives up unwritten."""
 
+import pytest
 import torch.distributed as dist
 
+from headrace import HeadraceError
 from tests.team.mixes import Mix
 from tests.team.rig import Rig
 
@@ -15,6 +17,12 @@ def lose_the_link_before_two_steps(script):
             script.weight.grad.to_local()[0, 0] = float("nan")
         script.trainer._link.disconnect()
         assert script.trainer.step(loss).status == status
+    batch = next(batches)
+    script.trainer._link.disconnect()
+    with pytest.raises(HeadraceError, match="No trained parameter has a gradient"):
+        script.trainer.step(0.0)
+    script.trainer.backward(loss := script.loss(batch, counts=True))
+    assert script.trainer.step(loss).status == "missed"
     script.trainer.close()
 
 

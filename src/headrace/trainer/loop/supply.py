@@ -84,6 +84,8 @@ class BatchSupply:
             )
             self._parts.team.limits, for_all = limits, WantBatch(size, max_bytes, limits.exact, shares)
             if (batch := self._next_batch(for_all, in_all)) is not None:
+                if not outstanding.batches:  # any gradient so far was that of a batch which has gone
+                    self._replica.has_dropped_gradient = False
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()

@@ -307,6 +307,8 @@ class Trainer:
             replica.state.extras.refuse_change()
             batch._require_mask()
             self._team.complete_gradient(batch)
+        elif not (replica.has_had_gradient() or self._access.is_closed):  # a close may cut `backward` short
+            replica.refuse_no_gradient()
         if replica.device.may_be_busy():
             with leaving.loop_call():
                 self._link.serve_device()
@@ -316,6 +318,7 @@ class Trainer:
         with leaving.loop_call("step"):
             self._outstanding.submit(batch, *self._team.mean(batch, value, measures), could_count)
             outcome = self._await_outcome()
+            replica.has_dropped_gradient = False
         if leaving.failure:  # a step hook's `close` could not raise it, and the loop may end here
             raise leaving.failure
         recorder.enter("between steps")
@@ -332,6 +335,7 @@ class Trainer:
             if not (self._access.is_closed or self._replica.is_mid_gradient()):
                 self._replica.refuse_unshared_change()
             self._outstanding.put_down(batch, "skipped")
+            self._replica.has_dropped_gradient = False
             self._supply.resume()
 
     def __getstate__(self) -> NoReturn:

@@ -114,6 +114,7 @@ class TorchReplica:
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
+        self.has_dropped_gradient = False  # one that the loop has neither stepped nor skipped since
         self.early: EarlySweep | None = None
         self._may_sweep = self._moments is not None and self._stepping.may_sweep
         is_unseen = self._may_sweep and not hooks and optimizing.only_reads_gradients(optimizer)
@@ -186,13 +187,20 @@ class TorchReplica:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
         self._stray_scalers.refuse()
         if not self._has_gradient():
-            self.state.form.check_trained()  # these two name likelier causes
-            self.state.form.check_entries()
-            raise HeadraceError(
-                "No trained parameter has a gradient: call loss.backward() before trainer.step, or "
-                "trainer.skip() in its place. Each step sets every .grad to None, so after replaying a CUDA "
-                "graph, assign the captured gradient tensors to .grad again."
-            )
+            self.refuse_no_gradient()
+
+    def has_had_gradient(self) -> bool:
+        """An update, a load or an error may have cleared it between the loop's `backward` and its `step`."""
+        return self.has_dropped_gradient or self._has_gradient()
+
+    def refuse_no_gradient(self) -> NoReturn:
+        self.state.form.check_trained()  # these two name likelier causes
+        self.state.form.check_entries()
+        raise HeadraceError(
+            "No trained parameter has a gradient: call loss.backward() before trainer.step, or "
+            "trainer.skip() in its place. Each step sets every .grad to None, so after replaying a CUDA "
+            "graph, assign the captured gradient tensors to .grad again."
+        )
 
     def refuse_unshared_change(self) -> None:
         """Between batches. These two are not in the digest, as a forward pass may change them."""
@@ -470,6 +478,7 @@ class TorchReplica:
         self._clear_gradients()
 
     def _clear_gradients(self) -> None:
+        self.has_dropped_gradient = self.has_had_gradient()
         self._stepping.clear_gradients()
         self._stray_scalers.scaled.clear()
         self._cleared_at = _autograd_position()
