@@ -1,7 +1,10 @@
 """An update, a trial and an evaluation leave the global generators to whoever else draws from them."""
 
+import itertools
 import random
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -11,6 +14,7 @@ from torch.nn import functional
 
 from headrace.trainer.loop.evaluation import score
 from headrace.trainer.optimizer.draws import drawing_from
+from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_whole_state import update
@@ -146,3 +150,26 @@ def test_an_evaluations_own_seed_repeats_nothing_though_another_thread_ran(draws
                 drawn += [from_each() for _ in range(3)]
                 score(nn.Identity(), evaluate, [0])
     assert [len(set(each)) for each in zip(*drawn, strict=True)] == [len(drawn)] * 3
+
+
+@pytest.mark.parametrize("call", [torch.neg, torch.randn_like])
+def test_a_second_ctrl_c_anywhere_in_a_call_reaches_the_script_and_leaves_no_mode_behind(call):
+    def depths():
+        return torch._C._len_torch_dispatch_stack(), torch._C._len_torch_function_stack()
+
+    def interrupt(*_):
+        if next(events_left) == 0:
+            raise KeyboardInterrupt
+
+    with drawing_from(torch.Generator()):
+        call(tensor := torch.ones(1))
+    before = depths()
+    for when in itertools.count():
+        events_left = itertools.count(when, -1)
+        with uncollected(), suppress(KeyboardInterrupt), drawing_from(torch.Generator()):
+            sys.setprofile(interrupt)
+            call(tensor)
+            sys.setprofile(None)
+            break
+        assert depths() == before
+    assert when > 10

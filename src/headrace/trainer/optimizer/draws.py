@@ -25,7 +25,6 @@ from torch.utils._python_dispatch import (
     TorchDispatchMode,
     _get_current_dispatch_mode,
     _pop_mode,
-    _pop_mode_temporarily,
     _push_mode,
 )
 from torch.utils._pytree import tree_leaves
@@ -124,8 +123,12 @@ class _PlainCalls(TorchFunctionMode):
             or _may_draw(getattr(function, "__module__", None) or "", getattr(function, "__name__", ""))
         ):
             return function(*args, **kwargs or {})
-        with _pop_mode_temporarily():
+        # PyTorch does this in a generator which, after a Ctrl-C, could push the mode when it is collected.
+        mode = _pop_mode()
+        try:
             return function(*args, **kwargs or {})
+        finally:
+            _push_mode(mode)
 
 
 @cache
@@ -152,7 +155,8 @@ class _Redirection(TorchDispatchMode):
         _push_mode(self)  # PyTorch's own way also sets flags, which are the whole process's
 
     def __exit__(self, *_: object) -> None:
-        _pop_mode()
+        while _get_current_dispatch_mode() is self:  # a second Ctrl-C can cut any push or pop short
+            _pop_mode()
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
