@@ -88,3 +88,26 @@ These survived. Each now has a story that fails on its own assertion.
 | A wait for samples that are out of reach is no stall of training on | Replays went on making versions meanwhile. | `test_broken_links.py` |
 
 A story of a silent link had been replaced by a test of the outlet alone, which shows its fix but not that a stager then sends little. Both are now there.
+
+## All 228 at 329d1d8b
+
+Of these, 41 were of guards that are new or changed since 29413084. The scenarios take over an hour of one core, so each mutant again met its likeliest stories first, and not by the command itself.
+They were taken from the files that name its invariant, by the words that they share with the guard, by the commit that brought both, and by their cost. The judge was the command's own.
+That killed 221, in 6,200 s summed over the jobs. Each killing story was then run with every guard in place.
+
+Seven survived all that they met, which included the story that had been written for them, where one was found. The first met all 20 stories that name its invariant, and the others a quarter to a third of theirs. Four are among the 41.
+Each now has a story on the leader's machines alone, which fails on its own assertion without the guard. The whole run was not repeated.
+
+| Guard | The story that passed without it | Its story is now in |
+|---|---|---|
+| I17: a cut-off row that finds no relay to borrow joins another | `test_whole_rows_that_are_too_few_to_replace_it_are_reached_through_others` | `test_out_of_reach.py` |
+| I18: a stager that is left out of rounds hands its samples over | `test_a_node_that_is_left_out_hands_its_samples_over_in_the_drain` | `test_out_of_reach.py` |
+| I18: a wait for what is out of reach is no stall of training on | `test_a_drain_says_whose_samples_are_out_of_reach_and_ends_without_them` | `test_out_of_reach.py` |
+| I20: a node that wakes is about to be heard | `test_so_is_one_whose_old_stager_has_just_woken` | `test_awaited_holders.py` |
+| I20: a node that has been named a donor may hold any version | `test_it_is_awaited_once_it_has_been_named_a_donor` | `test_awaited_holders.py` |
+| I20: a stuck node's version is committed once it answers | `test_the_older_version_that_it_holds_is_committed_first`. A second check, after the checkpoint has been read, stops the restore too. Only this one keeps trainers from being dismissed for a ruined checkpoint. | `test_awaited_holders.py` |
+| I20: a trainer that is behind has yet to answer | None was found | `test_awaited_holders.py` |
+
+Why the other whole runs get by without their guards was not traced. As before, the new stories show that a machine needs its guard, and not that a run would go wrong without it.
+
+A story that waits in vain can take minutes, if its condition reads every message so far after each event. One in `test_witnesses.py` used up the time of four mutants so, and they were killed on a later try.

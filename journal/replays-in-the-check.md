@@ -40,11 +40,14 @@ The other was that SIGTERM always ends the stream. The check had started the ran
 No replay that waited had a sample shed, and no trainer got a wrong one.
 
 **N320** has nothing to do with replays. A trainer that fetches ahead held a batch through its stager's restart, and the check then tried a `step` with no gradient on it.
-`step` does not look at the gradient of a batch that must miss, since an update may have cleared a sound loop's. The judge was not eased.
+`step` did not look at the gradient of a batch that must miss, since an update may have cleared a sound loop's. The judge was not eased.
+Now the replica notes when it clears a gradient that is there, and the loop's next `step` or `skip` wipes that note, as does a batch that is taken when none is held. With neither a gradient nor the note, `step` raises.
+A closed trainer is let off, since a team's close can cut a backward pass short. The test is local, so a team needs no exchange for it.
+To excuse every step after any clearing would not have mended this, as each update clears. Seed 396 was not run again.
 
 **N321.** A replay's ranks do not wait for each other, and in seed 373 one ran three times as fast as two others. Its feeder was written off again and again, and still held samples at the end.
 In a run of four plain ranks with one so fast, its feeder's share of a core rose from 0.06 to 0.26 in 100 s, while the others' stayed under 0.09. A fifth of that time was in `Loans.lending`, which lists every step of every attempt that the others have yet to reach.
-That fits seed 373, but was not measured there.
+That fits seed 373, but was not measured there. It is still open: a shorter list would save at most that fifth, and the census reads the later steps too, for `uncopied` and `is_beginning`.
 
 **Found by reading, while Z3 was written.** `--lose-nothing` compared the counts of losses with those at its start. If the count of `lost` was unknown then, as it is for good in a ledger of over 16 MB, no later loss failed the replay.
 It now goes by `lost_processes` wherever a count is unknown, and says that samples *may* have been lost. A count of `link_lost` that was unknown at the start still hides later ones.
