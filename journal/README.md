@@ -28,6 +28,8 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | `chance` | It leaves out a put that wins its draw and is then cut, as in the first step of a shortage. A light kind is thinned with a rare heavy one. | [one share](one-share.md) |
 | A moment that is corrupted in memory | Among several trainers it is found only in the next step, after the copy is overwritten, so that replica then needs a peer | [the round's end](round-end.md) |
 | A rank that blows up | Its samples whose NaN the script masks are dropped with the others | [bad samples](bad-samples.md) |
+| An attached run's last samples | The first run waits 15 s for them at most (2055) | [bug 2055](bugs/bug-2055-attached-runs-last-samples.md) |
+| 2017, N144 and N15 | Each is what is left when every holder dies together. The costs of a cure are computed, and not measured. | [when every holder dies](when-every-holder-dies.md) |
 | An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
 | A missed close | It takes `give_up_s` to end a process that can see no sign of it, and a trainer that sees no keeper's directory and comes too late raises | [bounded waits](bounded-waits.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
@@ -52,12 +54,12 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built. [Particles that change rank](particles-across-boxes.md#across-ranks-n100) have targets in tiles, at 0.4 to 2 million a second, but not in bunches. | [spanning](spanning.md), [from C](spanning-from-c.md) |
 | Failures in the night | Fatal samples kill 9 or 10 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
-| The 500 ms | [One call for many boxes](many-boxes.md) takes only boxes of one shape, and no `domain`. Opening still [waits for a slow file system](slow-opening.md) (N82). | |
-| Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check does not play `replay` or `--debug`. | [stream or disk](stream-or-disk.md) |
+| The 500 ms | [One call for many boxes](many-boxes.md) takes only boxes of one shape, and no `domain`, and several such calls can pass it (N341). It is not in the outside check or the simulator. Opening still [waits for a slow file system](slow-opening.md) (N82). | |
+| Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check plays no replay of openPMD or BP, and no `out.forget`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
 | The outside check | 20 new seeds pass, but seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
-| Size | `src/` has 103,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
+| Size | `src/` has 104,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
