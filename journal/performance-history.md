@@ -8,9 +8,90 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## The figures of bafda948
+
+What docs/performance.md said until 61d505b6, in the parts that have since been measured again. Bold figures missed their targets. Unless a commit is named, a figure is of bafda948.
+
+**Slow and failing nodes**
+
+One run of `weather`, on 16 cores. Each node has a network namespace with a capped link, and every system meets the same faults.
+
+| Conditions | Headrace | Peer | Figure | Target |
+|---|---|---|---|---|
+| 16 trainers, 4 M parameters, 500 ms of compute, no faults | 29.4 MB/s | 29.4 | 1.00 times | |
+| The same with the pauses, slow nodes and congestion of a job on 2,048 nodes | A share of **0.845** | 0.71 | **1.19** times | 0.9; 1.25 |
+| The same, against SST into torchft | | 0.71 | 1.19 times | 1.15 |
+| 8 trainers, 25 M, 500 ms: the 30 s after one link falls from 10 to 1 Gbit/s | 10.8 MB/s | 5.0 | 2.14 times | 2 |
+| 8 trainers, 50 ms: the healthy nodes' pace over their calm one, under each of 15 slow, lossy, flapping or paused nodes and keepers | 0.90 to 0.98 under 13 | | **0.88** | 0.9 |
+
+The worst two are a throttled leader and a leader's flapping link. A second run of those gave **0.84** and 1.00. Alone on 32 cores, at ee4dc825, the throttled leader left 0.96 to 1.00 in three runs.
+
+**Thin links**
+
+With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions: NumPy packs 35 times more slowly.
+In the same run of `weather`, at 25 M parameters and 1 Gbit/s, goodput was **2.31** times DDP's (target 2.4), and **1.34** times that with DDP's 16-bit hook (1.45).
+
+**Uneven work**
+
+One run of `uneven`, on 16 cores. A *bias* is the distance between the mix that was offered and the mix that was used, from 0 to 1.
+
+| Conditions | Figure | Headrace | Target |
+|---|---|---|---|
+| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower | Share; over the peer's | **0.71; 1.42** | 0.8; 1.74 |
+| | Work discarded; bias by size; by time | 0.012; 0.019; 0.046 | 0.05 |
+| | A sample's wait, 99th percentile, in steps | **13.7** over 30 s; 2.4 over 60 s at 58470f84 | 4 |
+| The same with a fifth of the load that trainers could take | Time spent computing | **0.655** | 0.8 |
+| Compute times with a spread of 0.3, in a loop that [accumulates](accumulating.md) | Share | 0.87 | 0.85 |
+
+With [a model of 32 M parameters](mid-size-cases.md) on 8 trainers, the median of three runs had these figures. The shares are at 945c4377, in turn with the last release.
+The ratios to the peer are from before the round's end was shortened, with the peer on 16 more cores meanwhile.
+
+| Conditions | Share | Over the last release's (target 1.5) | Over the peer's |
+|---|---|---|---|
+| `heavy`: a heavy tail of sizes, and a gradient that is known only at `step` | 0.58 | **1.19** | **1.26** (target 2) |
+| `hooked`: a spread of 0.3, and a hook on the optimizer | 0.54 | **1.24** | **0.77** |
+| `churning`: a trainer, a node or the leader is killed every 15 s | 0.63 | **1.10** | 0.97 |
+
+**Goodput**
+
+`goodput` on its frozen workloads, for 30 s in place of 60. A node pauses for 2 s in every 10. Each system ran three times, in turn. Figures are MB/s.
+
+| Workload | Headrace | d9f578cf | The first baseline | Peer | Over the peer |
+|---|---|---|---|---|---|
+| `default.toml`: 16 trainers, 1 M parameters, 50 ms | 648, 667, 638 | 631, 643, 634 | 459, 583, 573 | 436, 499, 501 | 1.49, 1.34, 1.27 (target 1.25) |
+| `layered.toml`: 8 trainers, 25 M, 500 ms | 49.0, 48.7, 48.9 | 46.3, 46.2, 46.3 | | 43.8, 44.9, 44.9 | **1.12, 1.08, 1.09** (1.2) |
+
+`slice.toml` has 16 simulation nodes and 2 trainers at the design's full rate. One run used 995 of 1,168 MB/s, on memory that had been touched before. [Untouched memory is much slower](stream-speed.md#why-it-trained-on-half).
+
+**The time for a version**
+
+`step`, with 8 trainers, fused Adam, default settings and no faults. Each figure is one run of Headrace's mean time over DDP's, so less is better.
+
+| Parameters, compute | Ratio | Target | Over DDP that steps during the backward pass |
+|---|---|---|---|
+| 1 M, 50 ms | **1.12, 1.13, 1.07** | 1.0 | 1.06, 1.09, 1.07 |
+| 25 M, 500 ms | **1.03,** 0.95, 1.00 | 1.0 | 1.11, 1.02, 1.07 |
+| The same runs, over loops that exchange nothing | **1.10,** 1.02, 1.04 | 1.05 | |
+| 100 M, 2 s | **0.953** | 0.95 | 1.12 |
+| 25 M in 300 tensors, known only at `step` | **1.18** | 1.0 | |
+| 25 M, with real products and no core to spare | **1.20** | 1.1 | |
+
+In three of these runs, trainers missed 1 to 3% of rounds. [Thinning is one cause](calm-stalls.md).
+Trainers also pay for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state), which the figures for over four nodes leave out. With that and other fixes, a usual version at 25 M [takes about 7% longer](cost-of-fixes.md#the-fixes-after-cc3b1b97). Memory and other models were measured earlier.
+
+**How long the simulation is blocked**
+
+The longest that any rank was held in one step, in each run of [`goodput`](../docs/performance.md#goodput). The limit is 500 ms.
+
+| Ranks, together putting | Less waits for a core | With those waits | SST |
+|---|---|---|---|
+| 64; 100 MB a step | 25 to 38 ms | 35 to 53 ms | 16 to 119 ms |
+| 64; 2 GB | 107 to 137 ms | 163 to 203 ms | 1,128 to 1,598 ms |
+| 32; 23 GB | 399 ms | **578 ms** | |
+
 ## How bafda948 was measured
 
-[current.json](../benchmarks/results/current.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
+[bafda948.json](../benchmarks/results/bafda948.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
 
 - `goodput` had the first to itself, for windows of 30 s. The order, three times over, was 952add5a, d9f578cf, bafda948 and the peer. The first baseline's 459 MB/s was the machine's first work, on untouched memory, so trust its other two runs. The gain over d9f578cf is 5.6% on `layered.toml`. On `default.toml` it is 2%, and the ranges overlap.
 - In the other two machines, 64 and 96 GB of memory were touched first. `weather` ran as two halves side by side, and `step` alone.
