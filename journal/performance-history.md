@@ -89,6 +89,12 @@ The longest that any rank was held in one step, in each run of [`goodput`](../do
 | 64; 2 GB | 107 to 137 ms | 163 to 203 ms | 1,128 to 1,598 ms |
 | 32; 23 GB | 399 ms | **578 ms** | |
 
+**At earlier commits**
+
+| What | Figure | Target | Commit |
+|---|---|---|---|
+| More copies of the model than a plain loop: a node; each further trainer | **6.7; 5.2** | 6; 2 | 563d7217 |
+
 ## How bafda948 was measured
 
 [bafda948.json](../benchmarks/results/bafda948.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
