@@ -42,13 +42,13 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 |---|---|---|
 | A calm version | The ratios to DDP at 1 M, with real products and with a gradient that is known only at `step`; in some runs at 25 M too. A stager's processor time, and the copies of the model. With SGD or a fused AdamW on real models a step took 1.2 to 1.3 times DDP's. | [a native step](early-step.md), [stalls](calm-stalls.md), [votes](keepers-votes.md) |
 | Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | The fleet's share and its ratio to DDP, and the worst grey faults | [strikes](strikes.md), [many faults](many-faults.md) |
+| Bad links and weather | The fleet's share and its ratio to DDP, the bad link's ratio, and the worst grey fault | [strikes](strikes.md), [many faults](many-faults.md) |
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
 | Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, stragglers that cannot be cut off: see [where the time goes](where-the-time-goes.md). [Stolen time](stolen-time.md#what-stands-in-the-way-of-each-target) has each missed target. The mend of standstills (N58) has not run on machines. A lossy node (N84), the bias by rank, `stream`, and the cutting of small tiles. | [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Fast links | Half of tuned Gloo's rate, for a target of twice. A stager's Python at 1 M is as it was, and libfabric was not begun. | [the exchange](exchange-roofline.md) |
-| The trainers' pace | The three mid-size cases gain 1.10 to 1.24, for a target of 1.5. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
+| The trainers' pace | The three mid-size cases gain 1.26 to 1.41 on a shared machine, and 1.10 to 1.24 alone, for a target of 1.5. [What stands in the way](performance-history.md#what-stands-in-the-way-of-each-target) of each. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built. [Particles that change rank](particles-across-boxes.md#across-ranks-n100) have targets in tiles, at 0.4 to 2 million a second, but not in bunches. | [spanning](spanning.md), [from C](spanning-from-c.md) |
 | Failures in the night | Fatal samples kill 9 or 10 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
