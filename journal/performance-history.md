@@ -8,9 +8,135 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## How the present figures were measured
+
+[current.json](../benchmarks/results/current.json) has the main fields of every run. None failed a check, and none was left out. Each series had a new virtual machine of 32 EPYC cores, on which 72 GB of memory were touched first.
+
+| Series | Commit | Order | The host withheld cores in |
+|---|---|---|---|
+| `step` | 61d505b6 | 29413084, the new code, DDP; three times | The first run, a little |
+| `thin` and `bad_link`, beside three faults of `grey` for 18 s each | 61d505b6 | 29413084, the new code; three times | |
+| `fleet`, and the peers of `weather` | 61d505b6 | Two runs at a time: old and DDP; new and the thin links' peers; old and new | The first pair |
+| `hooked` beside `churning` | c7801bbd, whose package is e7110287's | 29413084, the new code, the peer; three times | The first round |
+| `heavy` beside `calm` | e7110287 | The same | The first round, a little |
+| `goodput` | e7110287 | 952add5a, 29413084, the new code, the peer; three times | The second and third rounds |
+
+- **Two medians lie just outside 29413084's range, on the worse side,** though the ranges overlap: a flapping leader leaves 0.96 of the pace, against 0.97 to 1.02, and `calm`'s longest waits are 14.0 steps, against 13.0 to 13.9. Neither was traced.
+- `goodput` at 1 M and `step` at 1 M are level with it. `goodput` is 7% above the first baseline by the medians, and the ranges overlap.
+- **A usual version at 25 M is back at 605 ms,** where it was before [the fixes that cost 7%](cost-of-fixes.md#the-fixes-after-cc3b1b97).
+- **Sharing the machine flatters the gains at 32 M.** With two such cases on one memory, the old code's extra passes cost more: `churning` gains 1.40 so, and 1.10 alone.
+- **DDP kept only 0.651 in `fleet`,** in the run whose host withheld cores. That would make our ratio 1.25, so the page uses its 0.713 from bafda948's series, which gives 1.14.
+- **`fleet`'s 0.81 is under the 0.845 of bafda948.** 29413084 gave 0.80 in the same series, so the loss is the machine's or lies before that commit. It was not traced.
+- **The peer is no weaker** for having gained cohorts and a grid: with one cohort and no `row` it takes the same paths. It gave 447 to 494 MB/s, against 393 in one run of 29413084's, whose host withheld cores, and 436 to 501 at bafda948. On thin and bad links its shares are within 0.01 of the earlier ones.
+- **There was no time** for DDP at 25 M, torchft, `layered.toml`, `handoff`, `teams`, the copies of the model, the other twelve grey faults, or a third run of `fleet`. No GPU could be had.
+
+## What stands in the way of each target
+
+| Target | Reached | What stands in the way | Designs that were tried |
+|---|---|---|---|
+| 1.5 times the share in `heavy`, `hooked` and `churning` | 1.26, 1.41, 1.40 | The optimizer's passes take 60 to 95 ms of a round, through one shared memory. On a machine of their own, the last two targets lie [beyond the roofline](trainer-seconds.md#the-account-beside-the-roofline). | [Five ways to take the copy](round-end.md#the-designs), [packing](packing.md), [a faster exchange](exchange-roofline.md), [a late mean](late-mean.md), [a lag that grows](trainer-seconds.md#a-gradient-that-is-slow-throughout-a-patch) |
+| Twice the peer in `heavy` | 1.43 | It needs a share of 0.78. Even a round's end of 60 ms, the optimizer alone, gives 0.77 on paper. | The same |
+| 1.74 times the peer in `calm` | 1.59 | The luck of the slowest of 16 puts [the roofline](uneven.md) at a share of 0.756, which is about 1.68 times the peer's. | Tighter cuts, in two patches; [accumulating](accumulating.md), which the frozen loop does not ask for |
+| 1.05 of DDP's time at 1 M | 1.12 | After the last `step` come 6 ms for the mean, 3 for etcd and 12 until the optimizer has ended. A stager's Python [has no large part](exchange-roofline.md#small-slices). | [No threads](cheap-slices.md), kept; native threads; [the keepers' votes](keepers-votes.md), unsafe |
+| 0.95 of DDP's and 1.02 of a plain loop's at 25 M | About 1.0 and 1.1 | [Ten passes over memory](round-end.md#the-problem-and-the-roofline) follow the backward pass, where a plain loop makes seven. | The five designs there; [stepping ahead](early-step.md), an option |
+| 1.05 with real products | 1.19 | With no spare core, stagers and keepers take 2.6 to 3.0 core-seconds a version from the trainers. | [Six ways to schedule a stager](calm-stalls.md); the best gave 1.25 then |
+| 1.0 with a gradient at `step` | 1.05, from 1.31 | [Python for each of 300 tensors](trainer-seconds.md#what-stands-in-the-way) | No garbage collection in a step, and the faster exchange; both kept |
+| 6 copies of the model; 3 for a further trainer | 8.8; 5.8 | [Each trainer needs its own copy of the state](trainer-seconds.md#the-copies-of-the-model), and a slot. | Tracing both heaps, which had nothing to give back |
+| 2.7 times DDP on thin links | 2.28 | It needs a version of 635 ms, where it takes 750. One on loopback takes 605, and int8's bytes need 360 ms of the link, which only the backward pass can hide. This is worked out, not traced. | [int8, and smaller slices](int8.md#smaller-slices). Four bits missed the loss's target. Nothing new was tried for 2.7. |
+| 2.7 times DDP with a bad link | 2.28 | It needs a share of 0.81, and a calm run on loopback computes for 0.83 of its time. Finding the link takes three slow rounds of those 30 s. This too is worked out. | [Sidelining](slow-nodes.md). Nothing new was tried for 2.7. |
+| A share of 0.92 in `fleet` | 0.81 | With no weather at all it is 0.86, for [the round's end and the slowest of 16](strikes.md#where-the-fleets-share-went). | [Strikes and pulses](strikes.md), and the shorter end of a round |
+| 1.1 of offline training's loss in the worst regime | 1.96 | With a tenth of replays the network forgets, and a burst's share can only come from another regime. | [Ten rules](replay-weights.md#with-few-replays-the-make-up-crowded-out-the-beginning), of which none came under 1.5 |
+
+## The figures of bafda948
+
+What docs/performance.md said until 61d505b6, in the parts that have since been measured again. Bold figures missed their targets. Unless a commit is named, a figure is of bafda948.
+
+**Slow and failing nodes**
+
+One run of `weather`, on 16 cores. Each node has a network namespace with a capped link, and every system meets the same faults.
+
+| Conditions | Headrace | Peer | Figure | Target |
+|---|---|---|---|---|
+| 16 trainers, 4 M parameters, 500 ms of compute, no faults | 29.4 MB/s | 29.4 | 1.00 times | |
+| The same with the pauses, slow nodes and congestion of a job on 2,048 nodes | A share of **0.845** | 0.71 | **1.19** times | 0.9; 1.25 |
+| The same, against SST into torchft | | 0.71 | 1.19 times | 1.15 |
+| 8 trainers, 25 M, 500 ms: the 30 s after one link falls from 10 to 1 Gbit/s | 10.8 MB/s | 5.0 | 2.14 times | 2 |
+| 8 trainers, 50 ms: the healthy nodes' pace over their calm one, under each of 15 slow, lossy, flapping or paused nodes and keepers | 0.90 to 0.98 under 13 | | **0.88** | 0.9 |
+
+The worst two are a throttled leader and a leader's flapping link. A second run of those gave **0.84** and 1.00. Alone on 32 cores, at ee4dc825, the throttled leader left 0.96 to 1.00 in three runs.
+
+**Thin links**
+
+With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions: NumPy packs 35 times more slowly.
+In the same run of `weather`, at 25 M parameters and 1 Gbit/s, goodput was **2.31** times DDP's (target 2.4), and **1.34** times that with DDP's 16-bit hook (1.45).
+
+**Uneven work**
+
+One run of `uneven`, on 16 cores. A *bias* is the distance between the mix that was offered and the mix that was used, from 0 to 1.
+
+| Conditions | Figure | Headrace | Target |
+|---|---|---|---|
+| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower | Share; over the peer's | **0.71; 1.42** | 0.8; 1.74 |
+| | Work discarded; bias by size; by time | 0.012; 0.019; 0.046 | 0.05 |
+| | A sample's wait, 99th percentile, in steps | **13.7** over 30 s; 2.4 over 60 s at 58470f84 | 4 |
+| The same with a fifth of the load that trainers could take | Time spent computing | **0.655** | 0.8 |
+| Compute times with a spread of 0.3, in a loop that [accumulates](accumulating.md) | Share | 0.87 | 0.85 |
+
+With [a model of 32 M parameters](mid-size-cases.md) on 8 trainers, the median of three runs had these figures. The shares are at 945c4377, in turn with the last release.
+The ratios to the peer are from before the round's end was shortened, with the peer on 16 more cores meanwhile.
+
+| Conditions | Share | Over the last release's (target 1.5) | Over the peer's |
+|---|---|---|---|
+| `heavy`: a heavy tail of sizes, and a gradient that is known only at `step` | 0.58 | **1.19** | **1.26** (target 2) |
+| `hooked`: a spread of 0.3, and a hook on the optimizer | 0.54 | **1.24** | **0.77** |
+| `churning`: a trainer, a node or the leader is killed every 15 s | 0.63 | **1.10** | 0.97 |
+
+**Goodput**
+
+`goodput` on its frozen workloads, for 30 s in place of 60. A node pauses for 2 s in every 10. Each system ran three times, in turn. Figures are MB/s.
+
+| Workload | Headrace | d9f578cf | The first baseline | Peer | Over the peer |
+|---|---|---|---|---|---|
+| `default.toml`: 16 trainers, 1 M parameters, 50 ms | 648, 667, 638 | 631, 643, 634 | 459, 583, 573 | 436, 499, 501 | 1.49, 1.34, 1.27 (target 1.25) |
+| `layered.toml`: 8 trainers, 25 M, 500 ms | 49.0, 48.7, 48.9 | 46.3, 46.2, 46.3 | | 43.8, 44.9, 44.9 | **1.12, 1.08, 1.09** (1.2) |
+
+`slice.toml` has 16 simulation nodes and 2 trainers at the design's full rate. One run used 995 of 1,168 MB/s, on memory that had been touched before. [Untouched memory is much slower](stream-speed.md#why-it-trained-on-half).
+
+**The time for a version**
+
+`step`, with 8 trainers, fused Adam, default settings and no faults. Each figure is one run of Headrace's mean time over DDP's, so less is better.
+
+| Parameters, compute | Ratio | Target | Over DDP that steps during the backward pass |
+|---|---|---|---|
+| 1 M, 50 ms | **1.12, 1.13, 1.07** | 1.0 | 1.06, 1.09, 1.07 |
+| 25 M, 500 ms | **1.03,** 0.95, 1.00 | 1.0 | 1.11, 1.02, 1.07 |
+| The same runs, over loops that exchange nothing | **1.10,** 1.02, 1.04 | 1.05 | |
+| 100 M, 2 s | **0.953** | 0.95 | 1.12 |
+| 25 M in 300 tensors, known only at `step` | **1.18** | 1.0 | |
+| 25 M, with real products and no core to spare | **1.20** | 1.1 | |
+
+In three of these runs, trainers missed 1 to 3% of rounds. [Thinning is one cause](calm-stalls.md).
+Trainers also pay for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state), which the figures for over four nodes leave out. With that and other fixes, a usual version at 25 M [takes about 7% longer](cost-of-fixes.md#the-fixes-after-cc3b1b97). Memory and other models were measured earlier.
+
+**How long the simulation is blocked**
+
+The longest that any rank was held in one step, in each run of [`goodput`](../docs/performance.md#goodput). The limit is 500 ms.
+
+| Ranks, together putting | Less waits for a core | With those waits | SST |
+|---|---|---|---|
+| 64; 100 MB a step | 25 to 38 ms | 35 to 53 ms | 16 to 119 ms |
+| 64; 2 GB | 107 to 137 ms | 163 to 203 ms | 1,128 to 1,598 ms |
+| 32; 23 GB | 399 ms | **578 ms** | |
+
+**At earlier commits**
+
+| What | Figure | Target | Commit |
+|---|---|---|---|
+| More copies of the model than a plain loop: a node; each further trainer | **6.7; 5.2** | 6; 2 | 563d7217 |
+
 ## How bafda948 was measured
 
-[current.json](../benchmarks/results/current.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
+[bafda948.json](../benchmarks/results/bafda948.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
 
 - `goodput` had the first to itself, for windows of 30 s. The order, three times over, was 952add5a, d9f578cf, bafda948 and the peer. The first baseline's 459 MB/s was the machine's first work, on untouched memory, so trust its other two runs. The gain over d9f578cf is 5.6% on `layered.toml`. On `default.toml` it is 2%, and the ranges overlap.
 - In the other two machines, 64 and 96 GB of memory were touched first. `weather` ran as two halves side by side, and `step` alone.
