@@ -20,6 +20,7 @@ Everything from [Before the streamed round](#before-the-streamed-round) on was m
 | `hooked` beside `churning` | c7801bbd, whose package is e7110287's | 29413084, the new code, the peer; three times | The first round |
 | `heavy` beside `calm` | e7110287 | The same | The first round, a little |
 | `goodput` | e7110287 | 952add5a, 29413084, the new code, the peer; three times | The second and third rounds |
+| `step` at 25 M, with its peers | c3d59dbf | The new code, and then each peer; three times | The third run, a little |
 
 - **Two medians lie just outside 29413084's range, on the worse side,** though the ranges overlap: a flapping leader leaves 0.96 of the pace, against 0.97 to 1.02, and `calm`'s longest waits are 14.0 steps, against 13.0 to 13.9. Neither was traced.
 - `goodput` at 1 M and `step` at 1 M are level with it. `goodput` is 7% above the first baseline by the medians, and the ranges overlap.
@@ -28,7 +29,7 @@ Everything from [Before the streamed round](#before-the-streamed-round) on was m
 - **DDP kept only 0.651 in `fleet`,** in the run whose host withheld cores. That would make our ratio 1.25, so the page uses its 0.713 from bafda948's series, which gives 1.14.
 - **`fleet`'s 0.81 is under the 0.845 of bafda948.** 29413084 gave 0.80 in the same series, so the loss is the machine's or lies before that commit. It was not traced.
 - **The peer is no weaker** for having gained cohorts and a grid: with one cohort and no `row` it takes the same paths. It gave 447 to 494 MB/s, against 393 in one run of 29413084's, whose host withheld cores, and 436 to 501 at bafda948. On thin and bad links its shares are within 0.01 of the earlier ones.
-- **There was no time** for DDP at 25 M, torchft, `layered.toml`, `handoff`, `teams`, the copies of the model, the other twelve grey faults, or a third run of `fleet`. No GPU could be had.
+- **There was no time** for torchft, `layered.toml`, `handoff`, `teams`, the copies of the model, the other twelve grey faults, or a third run of `fleet`. No GPU could be had.
 
 ## What stands in the way of each target
 
@@ -38,7 +39,7 @@ Everything from [Before the streamed round](#before-the-streamed-round) on was m
 | Twice the peer in `heavy` | 1.43 | It needs a share of 0.78. Even a round's end of 60 ms, the optimizer alone, gives 0.77 on paper. | The same |
 | 1.74 times the peer in `calm` | 1.59 | The luck of the slowest of 16 puts [the roofline](uneven.md) at a share of 0.756, which is about 1.68 times the peer's. | Tighter cuts, in two patches; [accumulating](accumulating.md), which the frozen loop does not ask for |
 | 1.05 of DDP's time at 1 M | 1.12 | After the last `step` come 6 ms for the mean, 3 for etcd and 12 until the optimizer has ended. A stager's Python [has no large part](exchange-roofline.md#small-slices). | [No threads](cheap-slices.md), kept; native threads; [the keepers' votes](keepers-votes.md), unsafe |
-| 0.95 of DDP's and 1.02 of a plain loop's at 25 M | About 1.0 and 1.1 | [Ten passes over memory](round-end.md#the-problem-and-the-roofline) follow the backward pass, where a plain loop makes seven. | The five designs there; [stepping ahead](early-step.md), an option |
+| 0.95 of DDP's and 1.02 of a plain loop's at 25 M | 0.98; 1.06 | [Ten passes over memory](round-end.md#the-problem-and-the-roofline) follow the backward pass, where a plain loop makes seven. | The five designs there; [stepping ahead](early-step.md), an option |
 | 1.05 with real products | 1.19 | With no spare core, stagers and keepers take 2.6 to 3.0 core-seconds a version from the trainers. | [Six ways to schedule a stager](calm-stalls.md); the best gave 1.25 then |
 | 1.0 with a gradient at `step` | 1.05, from 1.31 | [Python for each of 300 tensors](trainer-seconds.md#what-stands-in-the-way) | No garbage collection in a step, and the faster exchange; both kept |
 | 6 copies of the model; 3 for a further trainer | 8.8; 5.8 | [Each trainer needs its own copy of the state](trainer-seconds.md#the-copies-of-the-model), and a slot. | Tracing both heaps, which had nothing to give back |
