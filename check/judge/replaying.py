@@ -22,7 +22,9 @@ def judge(ev: Evidence) -> None:
         _in_order(ev, files)
     if ev.mix["replay"] == "lossless" and ev.fates:
         shed = Counter(fate.reason for fate in ev.fates.values() if fate.reason in FOR_LOAD)
-        ev.check("Z2", not shed and not ev.final["unrecorded"], f"a replay that waits lost {dict(shed)}")
+        for *_, samples, reason in ev.final["unrecorded"]:
+            shed[reason] += samples * (reason != "no_feeder")  # a loss to a fault, which D4 judges
+        ev.check("Z2", not +shed, f"a replay that waits lost {dict(+shed)}")
         _no_silent_loss(ev)
     codes = (e["code"] for e in ev.events["exit"] if e["life"].startswith("rank"))
     ends = Counter("killed" if code < 0 else "failed" if code else "finished" for code in codes)
@@ -69,6 +71,8 @@ def is_true_failure(ev: Evidence, exit: Event) -> bool:
     if named := re.search(r"Samples (were|may have been) dropped as ([\w, ]+):", said):
         fates = ev.readings["final"].items()
         true = {fate.reason for key, fate in fates if ev.put_of.get(key, exit)["t"] <= t} - set(NO_LOSS)
+        counted = {(rank, inc): reason for rank, inc, *_, reason in ev.final["unrecorded"]}
+        true |= {counted[key[:2]] for key, put in ev.puts.items() if key[:2] in counted and put["t"] <= t}
         true |= set(LOST) if true & set(LOST) else set()  # a link's loss is its stager's once that is lost
         is_struck = any(
             each.began < t and each.kind != "trainer" and not each.is_absence for each in outages(ev)
