@@ -58,12 +58,12 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check plays no replay of openPMD or BP, and no `out.forget`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 20 new seeds pass, but seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
+| The outside check | 19 of 20 new seeds pass (N370). Three seeds with attached runs failed on crowded cores (2055, N372), and seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
 | Size | `src/` has 104,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+**Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole; `make known`. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
 Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 150 of 245 promises. Its D13 can miss a brief overload, and accepts `thinned` from a buffer that is full in bytes unless `stock = "memory"`: [why both stay](replays-in-the-check.md#gaps-in-the-judges). The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_stripes.py` runs without detours, which could break its sound links (N245). So nothing now checks that detours leave such a link alone, and N245 has no script.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.

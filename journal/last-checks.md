@@ -2,7 +2,7 @@
 
 ## The outside check
 
-**At 1121329d, 20 new seeds passed, and so did 37, 27217, 731401, 731403 and 731406. Seed 13 failed G4.** Eleven ran at a time on 32 cores, where ranks waited for a core in a third to nine tenths of their calls' time. The earlier rows ran two at a time on four cores. No seed has run on twelve nodes since rows' offers were first tried.
+**At 1c7fd446, 19 of 20 new seeds passed. At e942106a, a seed with twelve stagers passed, and three with attached runs failed.** Seven ran at a time on about 20 cores, beside other work. At 1121329d eleven ran at a time on 32, where ranks waited for a core in a third to nine tenths of their calls' time. The earlier rows ran two at a time on four cores.
 Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own journal](outside-checks.md) has earlier seeds.
 
 | Seed | Commit | Result |
@@ -22,10 +22,25 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 93008 | c816bb8e | Passed |
 | 93101 to 93120, 37, 27217, 731401, 731403, 731406 | 1121329d | Passed, each at its one run |
 | 13 | 1121329d | G4, for one gradient that was not finite and was called missed. That looks like [a gradient that was given up unread](steady-runs.md#a-gradient-that-was-given-up-unread), and was not traced. |
+| 94101 to 94120 | 1c7fd446 | 19 passed. 94104 failed H4: [trials that look like scores](#trials-that-look-like-scores). |
+| 94121, with twelve stagers; 10; 27217 | e942106a | Passed |
+| 396, 731401 | e942106a | R4 and Z2: [a fault of the judge](#a-replay-that-outlived-its-feeder). Their records pass the mended one. |
+| 13 | e942106a | M2: at a fault of one run, two others lost 90 and 102 samples as `ring_full` (N372). Ranks waited for a core in 0.87 of their calls' time. |
+| 37, 373 | e942106a | D5 for 229 and 166 samples of attached runs, the first of which were `run_ended`, as in bug 2055; and D17 for 9 and 1 (N372). Ranks waited in 0.83 and 0.77. |
 
 [Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two failed by bugs 2055, N320 and N321, and three by faults of the check, which are mended. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
 
 Each seed with faults now has one of the long faults too: a replay of lost versions, polite exits, forgetting, or one of the night's. Drawn by odds, they would have changed every old seed's faults, so they are put in between.
+
+### Trials that look like scores
+
+In seed 94104 two trainers of one node had died, so the held-out samples that they had been lent each got a trial. Three came at one version, and the judge allows one batch of a trainer's not to count.
+The reported loss was exactly the mean of the 32 samples that do count. The judge was not eased, since a script cannot tell those batches apart either (N370). To mark them `is_repeat` would cure both, but the simulator's judge takes that mark to mean "scored before".
+
+### A replay that outlived its feeder
+
+In seeds 396 and 731401, ranks of a lossless replay ended while their feeder was dead. Their last 52 and 60 samples were counted as `no_feeder`, which D4 found true, and the next starts failed and named that reason, as they should.
+The judge took every put that is only counted for shedding, and looked for a failure's cause only among the puts that are recorded. It now goes by the count's reason.
 
 ### What a box left in the ring
 
@@ -96,6 +111,9 @@ Ranks, feeders, stagers, trainers, keepers, the leader and all trainers at once 
 
 The shares that were used differed by at most 0.7 points between ranks, and 1.2 between kinds. Six violations were planted, in each of two records, and all were seen: a sample's bytes, a hash, a gradient applied twice, a fate, a block and a commit.
 The judge itself was wrong twice. It did not know that a saved sample which a retrain undid is used again without being `fresh`, as the guarantees say. And it counted its own kill of a stager as a bad exit.
+
+**A ninth run, at e942106a, did not end, and was not judged.** It emptied the leader's disk, and waited until `status` showed all three keepers as `ok`, which took 3.3 s. Then it emptied a second. The first had not yet caught up, so the run stopped with "Most keepers have lost etcd's data".
+That stop is right, as two disks were gone. But the `ok` was wrong: a new leader takes every keeper for well, and any trouble shows only after 3 s (N371). A keeper that has not been heard in this term, or says that it is catching up, should not be `ok`. That is not built.
 
 **Not checked:** partitions, power loss, old or damaged disks, slow links; the cost of a pause; a light load; whether `buffer_full` and `thinned` were true; bias over time; sockets, memory and bytes moved; strangers; the quality of learning; long runs; launchers and their exit status; teams, GPUs, C, Fortran, the plugin and ragged fields.
 
