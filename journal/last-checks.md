@@ -40,7 +40,7 @@ The reported loss was exactly the mean of the 32 samples that do count. The judg
 ### A replay that outlived its feeder
 
 In seeds 396 and 731401, ranks of a lossless replay ended while their feeder was dead. Their last 52 and 60 samples were counted as `no_feeder`, which D4 found true, and the next starts failed and named that reason, as they should.
-The judge took every put that is only counted for shedding, and looked for a failure's cause only among the puts that are recorded. It now goes by the count's reason.
+The judge took every put that is only counted for shedding, and looked for a failure's cause only among the puts that are recorded. It now goes by the count's reason. A second reading found that this would pass a replay that finished well with such puts, so Z3 refuses that.
 
 ### What a box left in the ring
 

@@ -51,7 +51,10 @@ def _no_silent_loss(ev: Evidence) -> None:
     for key, fate in ev.fates.items():
         if fate.reason in LOST and (put := ev.put_of.get(key)):
             lost_at[put["by"]] = min(float(put["t"]), lost_at.get(put["by"], NEVER))
+    counted = {(rank, inc) for rank, inc, *_ in ev.final["unrecorded"]}
+    unread = {put["by"] for key, put in ev.puts.items() if key[:2] in counted}
     for end in ev.of("rank", "closed"):
+        ev.check("Z3", end["by"] not in unread, f"{end['by']} finished with puts that were only counted")
         since = lost_at.get(end["by"], NEVER)
         last_put = max((e["t"] for e in ev.lives[end["by"]] if e["e"] == "put"), default=0.0)
         counts = [_lost_in(e) for e in readings if since < e["t"] < last_put - NOTICED_S]

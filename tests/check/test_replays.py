@@ -110,10 +110,11 @@ def test_the_trainers_have_gone_only_if_none_trained(role, updated_at, is_true):
     ("reason", "is_shed", "explains"), [("no_feeder", False, True), ("ring_full", True, False)]
 )
 def test_puts_that_were_only_counted_are_judged_by_their_reason(reason, is_shed, explains):
-    ev = evidence()
-    ev.final["unrecorded"] = [[0, 1, 3, 4, 2, reason]]
-    replaying.judge(ev)
-    assert set(ev.found) == ({"Z2"} if is_shed else set())
+    for ends, hidden in ("closed", {"Z3"}), ("aborted", set()):
+        ev = evidence(ends=ends)
+        ev.final["unrecorded"] = [[0, 1, 3, 4, 2, reason]]
+        replaying.judge(ev)
+        assert set(ev.found) == hidden | ({"Z2"} if is_shed else set())
     exit = {"life": "rank-0.2", "t": 99, "last": ["Samples were dropped as no_feeder: see"]}
     assert replaying.is_true_failure(ev, exit) == explains
     assert not replaying.is_true_failure(ev, exit | {"t": 39})  # that start had yet to put
