@@ -27,6 +27,7 @@ Crowded cores can also hide a two-node run's stall from R2 and R3. [Its own jour
 | 396, 731401 | e942106a | R4 and Z2: [a fault of the judge](#a-replay-that-outlived-its-feeder). Their records pass the mended one. |
 | 13 | e942106a | M2: at a fault of one run, two others lost 90 and 102 samples as `ring_full` (N372). Ranks waited for a core in 0.87 of their calls' time. |
 | 37, 373 | e942106a | D5 for 229 and 166 samples of attached runs, the first of which were `run_ended`, as in bug 2055; and D17 for 9 and 1 (N372). Ranks waited in 0.83 and 0.77. |
+| 13, 37, 373 | 94e35ce9, with the same package | Passed, alone on 32 cores, where ranks waited in 0.12 to 0.37. That points at the crowding, which excuses no loss, so the failures above stand. |
 
 [Seeds with replays and breakpoints](replays-in-the-check.md#what-the-seeds-found) came later. Two failed by bugs 2055, N320 and N321, and three by faults of the check, which are mended. Those choices also change seeds 10, 731401, 93002, 93004, 93103, 93104, 93112 and 93114, which have not run since.
 
