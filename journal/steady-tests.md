@@ -222,3 +222,8 @@ What is left to chance:
 
 - `heavy whole fields` in `tests/puts` has a skewed sum under a bound of five standard deviations. By 2 million simulated draws it fails once in 12,000 runs, for each client. Its draws follow the incarnation, which a C rank takes from the kernel.
 - Most tests of real ranks want nothing dropped, so a stall of 400 ms inside a put can still fail them.
+
+## The doorman's other caller
+
+`test_neither_outlives_the_other_and_both_come_back[sockets removed]` failed once in a whole run, with a reset in its own handshake. The doorman ends at the first proved caller that finds the sockets gone, and the test called only to bring that about.
+Most likely the member's supervisor came first, which calls until it votes. A second caller between the test's connect and its handshake breaks it too. The test now waits for that vote. To let its call be cut off was tried first, and would have left a race with the removal of the sockets.

@@ -238,6 +238,7 @@ def test_neither_outlives_the_other_and_both_come_back(lone, fault):
         its_doorman.send_signal(signal.SIGSTOP)
         lone.until(lambda: its_doorman.status() == psutil.STATUS_STOPPED)
     if fault == "sockets removed":
+        lone.until(lambda: lone.members[0].votes)  # until then its supervisor calls, and would end it first
         for path in list(private.iterdir()):
             path.unlink()
         lone.context.wrap_socket(socket.create_connection(ports(lone, 0)[0])).close()
