@@ -110,7 +110,7 @@ def test_saved_samples_of_format_6_take_the_fresh_ones_meaning(launch, monkeypat
     job = launch()
     assert min(train(job, range(4, 24), FIVE)) == 0
     reservoir = job.nodes[0].buffer.reservoir
-    assert {block.shape for block in reservoir.blocks} == {("k", FIVE)} and not reservoir.reshaped_kinds
+    assert {block.shape for block in reservoir.walk()} == {("k", FIVE)} and not reservoir.reshaped_kinds
 
 
 def test_a_copy_in_the_originals_place_leaves_its_files(launch, tmp_path):

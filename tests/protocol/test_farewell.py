@@ -28,7 +28,7 @@ def remembered(run: Run) -> set:
     return {
         (block.span.put, block.span.lo + at)
         for each in shufflers
-        for block in each.buffer.reservoir.blocks + each.eval_buffer.reservoir.blocks
+        for block in (*each.buffer.reservoir.walk(), *each.eval_buffer.reservoir.walk())
         for lo, hi in block.seen
         for at in range(lo, hi)
     }

@@ -20,7 +20,8 @@ def samples_in(parts):
 
 def the_oldest(buffer, size):
     """In place of a random draw, which would seldom have the same sample twice."""
-    return [Draw(block, 0, len(block.span), False) for block in buffer.reservoir.blocks[:4]], 0
+    blocks = [block for stratum in buffer.reservoir.strata for block in stratum.snapshot()]
+    return [Draw(block, 0, len(block.span), False) for block in blocks[:4]], 0
 
 
 @contextmanager

@@ -349,7 +349,7 @@ def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_
         held = Counter(
             (block.span.put, block.span.lo + at)
             for post in run.site.of("stager")
-            for block in post.program._shuffler.buffer.reservoir.blocks
+            for block in post.program._shuffler.buffer.reservoir.walk()
             for at in chain(*(range(*each) for each in block.seen if block.is_carried))
         )
         go_on()
@@ -416,7 +416,7 @@ def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint()
             until_training(run, OLD)
             run.wait(1.0)
         requeue(run)
-        blocks = [b for post in run.site.of("stager") for b in post.program._shuffler.buffer.reservoir.blocks]
+        blocks = [b for post in run.site.of("stager") for b in post.program._shuffler.buffer.reservoir.walk()]
         used_in = {
             (part.span.put, at): version
             for version, step in run.site.truth.updates.items()

@@ -15,7 +15,7 @@ from headrace.core.samples import Holdout, PutId, Span
 from headrace.core.settings.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.stored.eras import Era, Use
 from headrace.protocol.replica.supply import Supply
-from headrace.stager.past.choices import fair_draw
+from headrace.stager.past.choices import FairDraw
 from headrace.stager.past.heir import Heir
 from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.blocks import StoredBlock
@@ -84,7 +84,8 @@ class Node:
         self.buffer.reservoir.follow([*eras, Era(eras[-1].number + 1)], 1)
         undone = UndoneSamples(self.reservoirs[0], 1, random)
         heir = Heir(self.view, self.reservoirs, OutdatedSamples(self.reservoirs, undone, pytest.fail), undone)
-        for label, schema, parts in fair_draw(other.reservoirs, ([], range(9)), (0, nbytes), random)[0]:
+        draw = FairDraw(other.reservoirs, ([], range(9)), (0, nbytes), random)
+        for label, schema, parts in (piece for pieces in draw.pieces() for piece in pieces):
             heir.take(label, Columns(schema, len(label.span), np.concatenate(parts)))
         return self
 

@@ -160,7 +160,7 @@ def keep(reservoir, rank, step, samples):
 
 
 def held_in(reservoir):
-    return [Draw(block, lo, hi, False) for block in reservoir.blocks for lo, hi in block.seen]
+    return [Draw(block, lo, hi, False) for block in reservoir.walk() for lo, hi in block.seen]
 
 
 def evaluate(spoilt, draws, has_overflowed=False, panel=()):

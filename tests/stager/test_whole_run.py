@@ -4,6 +4,7 @@ The leader's count, the reservoirs, the draws and the files are the real ones. O
 """
 
 from collections import Counter
+from itertools import chain
 from random import Random
 from types import SimpleNamespace
 
@@ -16,7 +17,7 @@ from headrace.core.settings.config import MB, Config, StagingSettings
 from headrace.core.stored.eras import Recollection, Use
 from headrace.core.stored.records import CommitPointer, Phase
 from headrace.protocol.log.past import USUAL_ERAS, Chronicle
-from headrace.stager.past.choices import fair_draw
+from headrace.stager.past.choices import FairDraw
 from headrace.stager.past.files import DiskTask, SampleFiles
 from headrace.stager.past.heir import Heir
 from headrace.stager.samples.blocks import StoredBlock
@@ -77,12 +78,10 @@ class Grid:
             reservoir.is_loading = False
         heir, givers = Heir(node.view, node.reservoirs, node.files.outdated), self.nodes[:-1][:4]
         for giver in givers:
-            pieces, stands_for = fair_draw(
-                giver.reservoirs, heir.eras, [ROOM_BYTES / len(givers)] * 2, self.random
-            )
-            for label, schema, parts in pieces:
+            draw = FairDraw(giver.reservoirs, heir.eras, [ROOM_BYTES / len(givers)] * 2, self.random)
+            for label, schema, parts in chain.from_iterable(draw.pieces()):
                 heir.take(label, Columns(schema, len(label.span), np.concatenate(parts)))
-            heir.credit(stands_for)
+            heir.credit(draw.stands_for)
 
     def stream(self, steps, largest, takers=None):
         """Rank 0 puts far larger blocks than the other three."""
@@ -190,6 +189,6 @@ def test_room_is_shared_among_jobs_as_their_samples_are():
     grid = over_jobs(0, 256, True)
     held = Counter()
     for node in grid.nodes:
-        for block in node.reservoirs[Use.REPLAY].blocks:
+        for block in node.reservoirs[Use.REPLAY].walk():
             held[block.span.put.step, block.span.put.rank] += sum(hi - lo for lo, hi in block.seen)
     assert grid.shares(held)[:5].sum() == pytest.approx(grid.shares(grid.truth)[:5].sum(), abs=0.05)

@@ -14,6 +14,7 @@ indices, which is to say over the rank's piece of space.
 
 import math
 import struct
+from bisect import bisect_left, bisect_right
 from typing import NamedTuple
 
 import numpy as np
@@ -84,17 +85,16 @@ class SampleSet:
     """Spans that may overlap, each sample of which counts once."""
 
     def __init__(self) -> None:
-        self._ranges: dict[PutId, list[tuple[int, int]]] = {}
+        self._edges: dict[PutId, list[int]] = {}  # rising: where its ranges start and stop, in turn
 
     def add(self, span: Span) -> list[tuple[int, int]]:
         """Returns the ranges of priorities that are new."""
-        known, new, lo = self._ranges.setdefault(span.put, []), [], span.lo
-        for start, stop in [*sorted(known), (span.hi, span.hi)]:
-            if lo < (hi := min(start, span.hi)):
-                new.append((lo, hi))
-            lo = max(lo, stop)
-        known += new
-        return new
+        edges = self._edges.setdefault(span.put, [])
+        first, stop = bisect_left(edges, span.lo), bisect_right(edges, span.hi)
+        opens, closes = [span.lo] * (first % 2 == 0), [span.hi] * (stop % 2 == 0)
+        gaps = opens + edges[first:stop] + closes
+        edges[first:stop] = opens + closes
+        return [(lo, hi) for lo, hi in zip(gaps[::2], gaps[1::2], strict=True) if lo < hi]
 
 
 class Permutation:

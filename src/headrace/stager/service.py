@@ -1,5 +1,6 @@
 """The stager's process: it listens, runs a `Stager` on the real host, and restarts if declared dead."""
 
+import gc
 import logging
 import os
 import signal
@@ -28,6 +29,8 @@ log = logging.getLogger(__name__)
 
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
+# A collection takes 0.2 s for each million objects, and a block is several. So only young ones are looked at.
+COLLECTIONS = 50_000, 2, 1 << 30
 
 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
@@ -69,6 +72,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
     world.loop.on_term = partial(stager.leave, partial(end, False))
+    world.loop.soon(partial(gc.set_threshold, *COLLECTIONS))
     world.run()
     if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
         raise SystemExit(128 + signal.SIGTERM)

@@ -240,6 +240,7 @@ class Stager(Receiver):
         view.make_room_for_kept(len(self._log.kept.entries))
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         self._shuffler.resize()
+        self._shuffler.tend_reservoirs()
         self._warm(has_shrunk)
         self._idle_memory.tick()
         holds = max(
@@ -314,7 +315,7 @@ class Stager(Receiver):
         attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
         foremost = max(attached, key=lambda each: (each.checked, -each.computed_from), default=None)
         # These are not handed over, so a drain waits for them only if a batch can be made of them here.
-        undone = buffer.undone.samples if active and buffer.seen > 1 else 0
+        undone = buffer.undone.samples + bool(buffer.reservoir.sweeps) if active and buffer.seen > 1 else 0
         blank = wanting_snapshot(active, view.facts)
         self._statuses += 1
         status = Status(

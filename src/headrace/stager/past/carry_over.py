@@ -15,13 +15,14 @@ from headrace.stager.past.choices import Reservoirs
 from headrace.stager.past.files import DiskTask, InThread, SampleFiles, Script
 from headrace.stager.past.heir import uses_of
 from headrace.stager.past.sharing import Asker, Giver
+from headrace.stager.samples.spoilt_scores import SPOILT
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import Folder
 
 log = logging.getLogger(__name__)
 
-LOADING_SHARE = 0.25  # of the time for a save, for a load that the close has overtaken
+LOADING_SHARE = 0.25  # of the time for a save, for a load or a chore that the close has overtaken
 TIDY_S = 2.0
 WAKING_S = 1.0  # for reading what was sent during a freeze
 LONGEST_TROUBLE = 1024
@@ -108,6 +109,8 @@ class CarryOver:
             if now < since + LOADING_SHARE * save_s:
                 return
             self._give_up(self._load, "load")
+        if SPOILT in self._reservoirs[Use.EVALUATION].chores and now < since + LOADING_SHARE * save_s:
+            return
         if (
             self._save is None
             and saves

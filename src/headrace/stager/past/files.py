@@ -9,17 +9,18 @@ from bisect import bisect_left
 from collections.abc import Callable, Container, Generator, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, TypeVar
 
 from headrace.core.columns import without_meaning
 from headrace.core.settings.config import MB
-from headrace.core.stored.eras import Past, SaveLoad, Use
+from headrace.core.stored.eras import Past, SaveLoad
 from headrace.core.stored.meanings import Shape
 from headrace.stager.past.choices import (
+    FairDraw,
     Reservoirs,
     divide_file,
-    fair_draw,
     files_to_read,
     too_large,
 )
@@ -148,7 +149,7 @@ class SampleFiles:
             file = yield partial(self._folder.open, path)
             blocks = iter(reader := SampleReader(file))
             while (
-                turn := (yield partial(_one_turn, blocks, lambda block: len(block[1].data)))
+                turn := (yield partial(one_turn, blocks, lambda block: len(block[1].data)))
             ) and reader.head:
                 for label, columns, _ in turn:
                     if only is None:
@@ -176,15 +177,15 @@ class SampleFiles:
             view.config.staging.carry_over_mb * MB,
             view.host.now() + WRITING_SHARE * left_s,
         )
-        reservoirs = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
-        eras, nbytes = {era.number for era in past.eras}, divide_file(reservoirs, most_bytes)
-        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random, is_save=True)
+        reservoirs, undone = self._reservoirs, self._undone
+        eras, nbytes = {era.number for era in past.eras}, divide_file(reservoirs, undone, most_bytes)
+        draw = FairDraw(reservoirs, (eras, eras), nbytes, view.host.random, undone)
         name = FileName(past.mark, past.job, view.me, is_finished=False)
         file = None
         try:
             file = yield partial(folder.create, name)
-            writer = yield partial(SampleWriter, file, FileHead(past.eras, stands_for), most_bytes)
-            next_turn = partial(_one_turn, pieces, lambda piece: sum(map(len, piece.parts)))
+            writer = yield partial(SampleWriter, file, FileHead(past.eras, draw.stands_for), most_bytes)
+            next_turn = partial(one_turn, draw.pieces(is_save=True), bytes_in)
             stop_at = math.inf  # the first turn is always written
             while (turn := next_turn()) and view.host.now() < stop_at:
                 yield partial(_write, writer, turn)
@@ -218,7 +219,7 @@ class SampleFiles:
                         yield partial(self._folder.remove, path)
 
 
-def _one_turn(items: Iterator[T], size: Callable[[T], int]) -> list[T]:
+def one_turn(items: Iterator[T], size: Callable[[T], int]) -> list[T]:
     turn, nbytes = [], 0
     for item in items:
         turn.append(item)
@@ -227,8 +228,12 @@ def _one_turn(items: Iterator[T], size: Callable[[T], int]) -> list[T]:
     return turn
 
 
-def _write(writer: SampleWriter, pieces: list[Piece]) -> None:
-    for piece in pieces:
+def bytes_in(pieces: list[Piece]) -> int:
+    return sum(len(part) for piece in pieces for part in piece.parts)
+
+
+def _write(writer: SampleWriter, turn: list[list[Piece]]) -> None:
+    for piece in chain.from_iterable(turn):
         writer.add(piece)
 
 

@@ -4,7 +4,7 @@ from itertools import chain
 
 from headrace.core.columns import Columns
 from headrace.core.messages.past import Label, StandsFor
-from headrace.core.samples import PutId, SampleSet, Span
+from headrace.core.samples import SampleSet, Span
 from headrace.core.stored.eras import Use, place_of
 from headrace.core.stored.undoing import Undone
 from headrace.stager.past.choices import Reservoirs
@@ -48,28 +48,17 @@ class Heir:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self._has_files = undone is not None and not is_bequest
         self.eras: tuple[list[int], list[int]] = [], []
-        self._known, self._own = (
-            SampleSet(),
-            SampleSet(),
-        )  # all that it has; and, for a bequest, its non-copies
-        self._copies: dict[PutId, list[StoredBlock]] = {}  # which give way to what a bequest has of them
+        # What has come, even if it has been let go since. A bequest is too large, and has no repeats.
+        self._taken = None if is_bequest else SampleSet()
         # By era: how many samples a used one of worth 1 stands for here. A bequest must not swamp those.
         replays, self._units = reservoirs[Use.REPLAY], dict[int, float]()
         for at, stratum in enumerate(replays.strata if is_bequest else ()):
             if stratum.samples:
                 unit = max(1.0, replays.part(at) / stratum.samples) / stratum.mean_worth
                 self._units[replays.eras[at].number] = unit
-        for block in (block for block in replays.blocks if block.is_copy) if is_bequest else ():
-            self._copies.setdefault(block.span.put, []).append(block)
         for use in uses_of(view):
-            held = undone.with_the_used() if undone and use is Use.REPLAY else reservoirs[use]
-            for era in held.eras if undone else held.thin_eras():
-                self.eras[use].append(era.number)
-                for block in held.stratum(era.number).blocks:
-                    for lo, hi in block.seen:
-                        self._known.add(span := Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
-                        if is_bequest and not block.is_copy:
-                            self._own.add(span)
+            eras = reservoirs[use].eras if undone else reservoirs[use].thin_eras()
+            self.eras[use].extend(era.number for era in eras)
 
     def take(
         self, label: Label, columns: Columns, is_original: bool = False, was_carried: bool = False
@@ -82,11 +71,9 @@ class Heir:
             return
         if is_used and not (is_carried or is_original) and label.used_in in _undone_versions(view):
             return
-        ranges = self._known.add(span)
         if is_original or was_carried:
-            ranges = self._own.add(span)
             self._drop_copies(span)
-        if not (new := [(lo - span.lo, hi - span.lo) for lo, hi in ranges]):
+        if not (new := self._lacking(span, label.use)):
             return
         data = view.memory.take(len(columns.data))
         data[:] = columns.data
@@ -107,9 +94,22 @@ class Heir:
             reservoir.add(block)
         reservoir.shrink()
 
+    def _lacking(self, span: Span, use: Use) -> list[tuple[int, int]]:
+        """The ranges that are not here yet, counted from its start."""
+        reservoir, undone = self._reservoirs[use], self._undone if use is Use.REPLAY else None
+        blocks = reservoir.by_put.overlapping(span) + (undone.pool.by_put.overlapping(span) if undone else [])
+        known = self._taken or SampleSet()
+        for block in blocks:
+            for lo, hi in undone.with_the_used(block) if undone else block.seen * reservoir.holds(block):
+                known.add(Span(span.put, block.span.lo + lo, block.span.lo + hi))
+        return [(lo - span.lo, hi - span.lo) for lo, hi in known.add(span)]
+
     def _drop_copies(self, span: Span) -> None:
+        """They give way to what a bequest has of them."""
         reservoir = self._reservoirs[Use.REPLAY]
-        for block in (block for block in self._copies.get(span.put, ()) if block in reservoir):
+        for block in reservoir.by_put.overlapping(span):
+            if not (block.is_copy and reservoir.holds(block)):
+                continue
             first, stop = span.lo - block.span.lo, span.hi - block.span.lo
             rest = (each for lo, hi in block.seen for each in ((lo, min(hi, first)), (max(lo, stop), hi)))
             if (seen := [(lo, hi) for lo, hi in rest if lo < hi]) != block.seen:

@@ -9,6 +9,7 @@ taken to have the present one.
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from headrace.core.columns import Columns, without_meaning
 from headrace.core.messages.past import Label
@@ -25,6 +26,8 @@ from headrace.core.stored.eras import (
 )
 from headrace.core.stored.meanings import Meanings, Shape, is_unstated
 from headrace.stager.past.choices import Reservoirs
+from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.storage.sample_files import FileName
 
@@ -137,19 +140,32 @@ class OutdatedSamples:
 
     def _sort_blocks(self) -> None:
         for reservoir in self._reservoirs:
-            undone = self._undone.blocks if reservoir.use is Use.REPLAY else []
-            for block in [block for block in dict.fromkeys(reservoir.blocks + undone) if block.worth]:
-                if (columns := self.admit(block.span.put.kind, block.columns, block.load)) is block.columns:
-                    continue
-                if was_held := block in reservoir:
-                    reservoir.remove(block)
-                if columns is None:
-                    self._undone.let_go(block)
-                    continue
-                block.columns = columns
-                if was_held:
-                    reservoir.add(block)
-            reservoir.review_shapes(self._undone.blocks if undone else [])
+            shapes: dict[Shape, None] = {}  # of the undone samples
+            reservoir.sweeps.begin(
+                partial(self._sort_block, reservoir, shapes), partial(self._review_shapes, reservoir, shapes)
+            )
+
+    def _sort_block(self, reservoir: Reservoir, shapes: dict[Shape, None], block: StoredBlock) -> None:
+        undone, was_held, columns = self._undone, block in reservoir, block.columns
+        is_kept = was_held or block in undone.pool
+        admitted = (
+            self.admit(block.span.put.kind, columns, block.load) if block.worth and is_kept else columns
+        )
+        if admitted is not columns:
+            if was_held:
+                reservoir.remove(block)
+            if admitted is None:
+                undone.let_go(block)
+                return
+            undone.reshape(block, admitted)
+            if was_held:
+                reservoir.add(block)
+        if block in undone.pool:
+            shapes[block.shape] = None
+
+    def _review_shapes(self, reservoir: Reservoir, shapes: dict[Shape, None]) -> None:
+        waiting = self._undone.shapes.samples if reservoir.use is Use.REPLAY else ()
+        reservoir.review_shapes([*shapes, *waiting])
 
     def weigh(self) -> None:
         """An era loses the weight of what is left out, or its other samples would be replayed for that."""

@@ -9,29 +9,26 @@ goes too, and its heir serves it again.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from heapq import nlargest
+from math import inf
 
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast, demand_weight
-from headrace.core.messages.past import StandsFor
-from headrace.core.samples import PutId, Span
 from headrace.core.settings.config import MB
 from headrace.core.stored.eras import Use
 from headrace.core.transfer.files import SILENCE_S, Standstill
-from headrace.stager.past.choices import Reservoirs, fair_draw
+from headrace.stager.past.choices import Excerpt, FairDraw, Reservoirs
+from headrace.stager.past.files import bytes_in, one_turn
 from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples
-from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
-from headrace.storage.sample_files import Piece
 
 GIVERS = 4  # each fills this part of the asker's room
 MOST_BYTES, MOST_BLOCKS = 256 * MB, 16384  # from one giver, for each use
-TICK_BYTES, TICK_BLOCKS = 4 * MB, 256
 MOST_ASKERS = 2  # that one stager serves at a time
 PAUSES_S = (1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 600.0)  # after each time that all have been asked in vain
 
@@ -120,17 +117,11 @@ class Asker(Receiver):
 
 @dataclass(slots=True)
 class Gift:
-    pieces: Iterator[Piece]
-    stands_for: StandsFor
+    draw: FairDraw
+    excerpts: Iterator[Excerpt]
     restore: tuple[int, int]
     standstill: Standstill
-    own: dict[PutId, list[StoredBlock]] = field(
-        default_factory=dict
-    )  # in a bequest: those that are no copies
-
-    def block_of(self, span: Span) -> StoredBlock | None:
-        blocks = self.own.get(span.put, ())
-        return next((b for b in blocks if any(lo <= span.lo - b.span.lo < hi for lo, hi in b.seen)), None)
+    is_bequest: bool = False
 
 
 class Legatee(Receiver):
@@ -166,20 +157,14 @@ class Giver(Receiver):
         if self._undone.samples:  # an heir with no trainer would never serve them
             takers = [each for each in takers if weights.get(each, 0.0) > demand_weight(0, 1)] or takers
         heirs = nlargest(GIVERS, takers, lambda taker: weights.get(taker, 0.0))
-        estate = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
-        if not (heirs and any(each.samples for each in estate)):
-            return
-        eras = [era.number for era in estate[0].eras]
-        nbytes = [min(each.nbytes + 1, len(heirs) * _most_bytes(each)) for each in estate]
-        pieces, _ = fair_draw(estate, (eras, eras), nbytes, view.host.random)
-        own: dict[PutId, list[StoredBlock]] = {}
-        for block in (block for block in estate[Use.REPLAY].blocks if not block.is_copy):
-            own.setdefault(block.span.put, []).append(block)
+        eras = [era.number for era in self._reservoirs[0].eras]
+        draw = FairDraw(self._reservoirs, (eras, eras), (inf, inf), view.host.random, self._undone)
+        excerpts = draw.excerpts()
         for heir in heirs:
             self._heirs.add(link := view.dial(heir, "past", self))
             link.send(Bequest(_restore(view)))
             self._gifts[link] = Gift(
-                pieces, ({}, {}), _restore(view), Standstill(link, view.clock, SILENCE_S), own
+                draw, excerpts, _restore(view), Standstill(link, view.clock, SILENCE_S), True
             )
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -192,14 +177,16 @@ class Giver(Receiver):
             return self.on_down(link)
         if message.restore != _restore(view):  # one of the two still has samples that were rolled back
             return self.on_down(link)
-        if any(reservoir.is_refilling for reservoir in self._reservoirs):  # its draw would be a small one
+        if any(each.is_refilling or each.sweeps for each in self._reservoirs):  # its draw would be small
             return self.on_down(link)
         nbytes = [
             min(asked, _most_bytes(each))
             for asked, each in zip(message.nbytes, self._reservoirs, strict=True)
         ]
-        pieces, stands_for = fair_draw(self._reservoirs, message.eras, nbytes, view.host.random)
-        self._gifts[link] = Gift(pieces, stands_for, message.restore, Standstill(link, view.clock, SILENCE_S))
+        draw = FairDraw(self._reservoirs, message.eras, nbytes, view.host.random)
+        self._gifts[link] = Gift(
+            draw, draw.excerpts(), message.restore, Standstill(link, view.clock, SILENCE_S)
+        )
         self._send(link, self._gifts[link])
 
     def on_down(self, link: Link) -> None:
@@ -215,15 +202,13 @@ class Giver(Receiver):
                 self._send(link, gift)
 
     def _send(self, link: Link, gift: Gift) -> None:
-        nbytes = 0
-        for count, (label, schema, parts) in enumerate(gift.pieces, 1):
-            own = gift.block_of(label.span)
-            is_carried = bool(own and own.is_carried)
-            link.send(
-                PastBlock(checksum(*parts), label, schema, bool(own) and not is_carried, is_carried), *parts
-            )
-            nbytes += sum(map(len, parts))
-            if nbytes >= TICK_BYTES or count >= TICK_BLOCKS:
-                return
-        link.send(PastSent(gift.stands_for))  # the asker hangs up
-        del self._gifts[link]
+        cuts = ((each, gift.draw.cut(each)) for each in gift.excerpts)
+        turn = one_turn(cuts, lambda cut: bytes_in(cut[1]))
+        for (block, use, *_), pieces in turn:
+            is_own = gift.is_bequest and use is Use.REPLAY and not block.is_copy
+            flags = is_own and not block.is_carried, is_own and block.is_carried
+            for label, schema, parts in pieces:
+                link.send(PastBlock(checksum(*parts), label, schema, *flags), *parts)
+        if not turn:
+            link.send(PastSent(gift.draw.stands_for))  # the asker hangs up
+            del self._gifts[link]

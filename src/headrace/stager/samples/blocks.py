@@ -1,9 +1,14 @@
 """Blocks as a stager keeps them, the ranges that are drawn from them, and a pool of them bounded in bytes."""
 
 import heapq
+import math
 from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from itertools import count
+from typing import Any
+
+import numpy as np
 
 from headrace.core.columns import Columns
 from headrace.core.host import Memory
@@ -15,6 +20,7 @@ from headrace.core.stored.forgetting import ForgottenSteps
 BLOCK_OVERHEAD_BYTES = (
     1024  # so that tiny blocks are bounded too. core/settings/memory_budget.py has the rest.
 )
+LISTED = 1024  # of a pool's blocks, which are the next to be evicted
 
 
 @dataclass(slots=True, eq=False)
@@ -48,6 +54,7 @@ class StoredBlock:
     is_bequeathed: bool = False  # the original, from a stager that has ended
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
+    swept: int = 0  # see chores.py
 
     def is_in(self, steps: ForgottenSteps) -> bool:
         return steps.has(self.span.put, self.columns.schema)
@@ -103,6 +110,10 @@ class Draw:
         return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
 
 
+def seen_draws(block: StoredBlock) -> list[Draw]:
+    return [Draw(block, lo, hi, False) for lo, hi in block.seen]
+
+
 def count_of(draws: list[Draw]) -> int:
     return sum(draw.hi - draw.lo for draw in draws)
 
@@ -143,40 +154,88 @@ def lay_out(
 
 
 class BlockPool:
-    """Blocks up to a number of bytes, to pick from at random and to evict by a key, highest first."""
+    """Blocks up to a number of bytes, to pick from at random and to evict by a key, highest first.
+
+    What is needed of all blocks at once is kept in arrays too, in the order of `blocks`.
+    """
 
     def __init__(self, capacity: float, key: Callable[[StoredBlock], float]) -> None:
         self.capacity, self.nbytes = capacity, 0
         self.squares = 0  # of the blocks' bytes, summed
         self.blocks: list[StoredBlock] = []
+        self.lengths, self._keys = array("q"), array("d")  # the first is their `nbytes`
         self._key = key
-        self._place: dict[float, int] = {}  # each block's index, by its luck, which is unique
-        self._heap: list[tuple[float, float]] = []  # may name blocks that have gone
+        self._place: dict[int, int] = {}  # each block's index, by its id
+        # Those whose key is at least the floor: its negative, their luck, and their id. Some may have gone.
+        self._heap: list[tuple[float, float, int]] = []
+        self._floor = math.inf
 
     def __contains__(self, block: StoredBlock) -> bool:
-        return block.luck in self._place
+        return id(block) in self._place
+
+    def _columns(self) -> list["array[Any]"]:
+        return [self.lengths, self._keys]
+
+    def snapshot(self) -> list[StoredBlock]:
+        """For a chore, or to pick a few from: see chores.py."""
+        return self.blocks[:]
 
     def add(self, block: StoredBlock) -> None:
-        self._place[block.luck] = len(self.blocks)
+        self._place[id(block)] = len(self.blocks)
         self.blocks.append(block)
-        self.nbytes += block.nbytes
-        self.squares += block.nbytes**2
-        heapq.heappush(self._heap, (-self._key(block), block.luck))
-        if len(self._heap) > 2 * len(self.blocks) + 64:
-            self._heap = sorted((-self._key(kept), kept.luck) for kept in self.blocks)
+        self.lengths.append(nbytes := block.nbytes)
+        self._keys.append(key := self._key(block))
+        self.nbytes += nbytes
+        self.squares += nbytes**2
+        if key >= self._floor:
+            heapq.heappush(self._heap, (-key, block.luck, id(block)))
+            if len(self._heap) > 2 * LISTED:
+                self._forget_order()
+
+    def absorb(self, other: "BlockPool") -> None:
+        """Takes over the blocks of a pool of its own class, which is not to be used again."""
+        blocks = other.snapshot()
+        self._place.update(zip(map(id, blocks), count(len(self.blocks))))
+        self.blocks += blocks
+        for column, more in zip(self._columns(), other._columns(), strict=True):
+            column.extend(more)
+        self.nbytes, self.squares = self.nbytes + other.nbytes, self.squares + other.squares
+        self._forget_order()
+
+    def _forget_order(self) -> None:
+        self._heap, self._floor = [], math.inf
 
     def remove(self, block: StoredBlock) -> None:
-        place, last = self._place.pop(block.luck), self.blocks.pop()
-        self.nbytes -= block.nbytes
-        self.squares -= block.nbytes**2
+        place, last = self._place.pop(id(block)), self.blocks.pop()
+        self.nbytes -= (nbytes := self.lengths[place])
+        self.squares -= nbytes**2
+        for column in self._columns():
+            column[place] = column[-1]
+            column.pop()
         if last is not block:
-            self.blocks[place], self._place[last.luck] = last, place
+            self.blocks[place], self._place[id(last)] = last, place
 
     def worst(self) -> StoredBlock:
         """The block with the highest key. There must be one."""
-        while (luck := self._heap[0][1]) not in self._place:
+        while True:
+            if not self._heap:
+                self._list_the_worst()
+            negative_key, _, name = self._heap[0]
+            if (place := self._place.get(name)) is not None and self._keys[place] == -negative_key:
+                return self.blocks[place]
             heapq.heappop(self._heap)
-        return self.blocks[self._place[luck]]
+
+    def _list_the_worst(self) -> None:
+        keys, others = np.frombuffer(self._keys), max(0, len(self.blocks) - LISTED)
+        places = keys.argpartition(others)[others:]
+        self._floor = float(keys[places].min()) if others else -math.inf
+        listed = ((at, self.blocks[at]) for at in places.tolist())
+        self._heap = sorted((-self._keys[at], block.luck, id(block)) for at, block in listed)
+
+    def larger_than(self, nbytes: float) -> list[StoredBlock]:
+        """Up to `LISTED` of those."""
+        places = np.flatnonzero(np.frombuffer(self.lengths, np.int64) > nbytes)
+        return [self.blocks[at] for at in places[:LISTED].tolist()]
 
 
 def fits(block: StoredBlock, schemas: dict[str, bytes] | None) -> bool:

@@ -84,7 +84,7 @@ class EvalBuffer:
             WeakKeyDictionary()
         )  # see KeptScores
         self._has_warned_of_room = False
-        self._has_suspects = False
+        self._suspects: dict[StoredBlock, None] = {}  # the blocks that may await a trial
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
         self._scores_due_at = math.inf
@@ -332,7 +332,7 @@ class EvalBuffer:
         if lent.panel:
             self._panels.note_death(lent.panel)
         for draw in lent.draws:
-            block, self._has_suspects = draw.block, True
+            self._suspects[block := draw.block] = None
             for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
                 if draw.is_apart or count < deaths.SERVED_APART:  # only a trial can be the third
                     block.deaths = deaths.noted(block.deaths, Death(lo, hi, session.trainer))
@@ -343,15 +343,13 @@ class EvalBuffer:
 
     def _next_trial(self) -> list[Draw]:
         """A sample that awaits one, and that no other trainer is trying."""
-        if not self._has_suspects:
-            return []
         lent = [each.draws[0].block for each in self._lent.values() if each.is_trial]
-        for block in self.reservoir.blocks:
-            if block.deaths and not any(block is each for each in lent):
+        for block in [block for block in self._suspects if block not in lent]:
+            if self.reservoir.holds(block):
                 for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
                     if deaths.SERVED_APART <= count < deaths.FATAL:
                         return [Draw(block, lo, lo + 1, False, is_apart=True)]
-        self._has_suspects = bool(lent)
+            del self._suspects[block]
         return []
 
     def draw(self, size: int) -> tuple[list[Draw], int]:

@@ -32,10 +32,12 @@ class Forgetter:
         self._eval_buffer.forget(steps)
         self._trainers.recall_batches(self._is_forgotten)
         for reservoir in self._reservoirs:
-            self._count_out(reservoir, reservoir.forget(steps), is_whole=False)
+            reservoir.forget(steps)
+            self._count_out(reservoir, reservoir.take_forgotten(), is_whole=False)
 
     def tick(self) -> None:
         for reservoir in self._reservoirs:
+            self._count_out(reservoir, reservoir.take_forgotten(), is_whole=False)
             self._count_out(reservoir, reservoir.take_turned_away(), is_whole=True)
 
     def _count_out(self, reservoir: Reservoir, gone: list[tuple[int, int]], is_whole: bool) -> None:
@@ -45,6 +47,7 @@ class Forgetter:
     def edition(self) -> int:
         """As in SampleStatus."""
         if self._done != self._swept and self._is_settled():
+            self.tick()
             self._done = self._swept
         return self._done
 
@@ -54,6 +57,7 @@ class Forgetter:
         batches = (batch for session in active for batch in session.supply.batches.values())
         return not (
             self._buffer.is_busy
+            or any(reservoir.sweeps for reservoir in self._reservoirs)
             or may_land
             or any(self._is_forgotten(draw.block) for batch in batches for draw in batch.draws)
             or any(map(self._eval_buffer.has_lent_forgotten, active))

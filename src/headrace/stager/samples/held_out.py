@@ -9,6 +9,7 @@ A batch has one shape of each kind. So a draw first picks one by its worth, to s
 """
 
 from array import array
+from collections import Counter
 from collections.abc import Sequence
 from math import ceil
 from random import Random
@@ -18,13 +19,15 @@ from zlib import crc32
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core.stored.eras import Era, Use, spanning
+from headrace.core.stored.eras import Era, Use
 from headrace.stager.samples.blocks import Draw, StoredBlock
 from headrace.stager.samples.replay_weights import Floats
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import Thresholds
 from headrace.stager.samples.sizes import size_class
 from headrace.stager.samples.stratum import Circle, Stratum
+
+MOST_CANDIDATES = 1 << 16  # blocks that compete for one evaluation, which bounds the work
 
 
 class HeldOutStratum(Stratum):
@@ -56,6 +59,19 @@ class HeldOutStratum(Stratum):
         self.offered += samples * first_worth(block)
         self.arrived += samples * (block.worth or 1.0)
 
+    def _write_back(self, block: StoredBlock, place: int) -> None:
+        block.used, block.stands_for = 1, self._worths[place] / (block.worth or 1.0)
+        block.luck = self._keys[place]
+
+    def stand_for(self, offered: float, random: Random) -> None:
+        """Makes its samples together worth so many, and gives them new keys, as if they had just come."""
+        worths = self.shares() * offered
+        keys = (1 - np.random.default_rng(random.getrandbits(64)).random(len(worths))) / worths
+        self._worths, self._keys = array("d", worths.tobytes()), array("d", keys.tobytes())
+        self._thinnings = array("q", [0]) * len(worths)
+        had = self.sizes.had
+        self.sizes.had = Counter({each: ceil(offered * n / had.total()) for each, n in had.items() if n})
+
     def worths(self) -> Floats:
         thresholds = self.thresholds.lowest_since_each(np.array(self._thinnings, np.int64))
         worths: Floats = np.maximum(self._worths, 1 / thresholds)
@@ -71,7 +87,7 @@ class HeldOutStratum(Stratum):
             classes = np.array([size_class(block) for block in self.blocks])
             odds *= np.bincount(classes)[classes] / np.bincount(classes, odds)[classes]
             odds *= self.sizes.odds(self.blocks)
-        return odds / float(np.dot(odds, self.counts))
+        return odds / float((odds * self.counts).sum())
 
 
 class HeldOutReservoir(Reservoir):
@@ -108,12 +124,8 @@ class HeldOutReservoir(Reservoir):
             part = self.strata[at]
             samples = max(eras[at].samples[self.use] - part.left_out, part.samples) / self.consumers
             offered, arrived = offered + samples * part.load, arrived + samples
-            for block, share in zip(part.blocks, part.shares().tolist(), strict=True):
-                block.used, block.stands_for = 1, share * samples * part.load / (block.worth or 1.0)
-                block.luck = self.key_for(block)
-                whole.add(block)
-            whole.absorb_counts(part)
-            whole.steps = spanning(whole.steps, part.steps if part.samples else None)
+            part.stand_for(samples * part.load, self._random)
+            whole.merge(part)
         whole.offered, whole.arrived = offered, arrived
         return whole
 
@@ -125,11 +137,7 @@ class HeldOutReservoir(Reservoir):
         held = {at: stratum for at, stratum in enumerate(self.strata) if stratum.samples}
         if not (held and wanted):
             return [], 0
-        blocks = [block for stratum in held.values() for block in stratum.blocks]
-        odds = np.concatenate([self.due(at) * stratum.shares() for at, stratum in held.items()])
-        counts, ranks, kinds, schemas = np.concatenate(
-            [(each.counts, each.ranks, each.kinds, each.schemas) for each in held.values()], axis=1
-        )
+        blocks, odds, (counts, ranks, kinds, schemas) = self._candidates(held, wanted)
         places, generator = _most_of(counts, odds), np.random.default_rng(self._random.getrandbits(64))
         for kind in sorted(self.reshaped_kinds):
             is_its = kinds == crc32(kind.encode())
@@ -149,7 +157,25 @@ class HeldOutReservoir(Reservoir):
             draws.append(Draw(blocks[index], lo, min(hi, lo + left), False))
             if (left := left - (hi - lo)) <= 0:
                 break
-        return draws, min(wanted, places)
+        return [draw for draw in draws if self.has(draw)], min(wanted, places)
+
+    def _candidates(
+        self, held: dict[int, HeldOutStratum], wanted: int
+    ) -> tuple[list[StoredBlock], Floats, NDArray[np.int64]]:
+        """Blocks, the odds of their samples, and their counts, ranks, kinds and schemas.
+
+        Of a large stratum it is every so many, which stand for the rest.
+        """
+        blocks, odds, columns = list[StoredBlock](), [], []
+        for at, stratum in held.items():
+            stride = -(-len(stratum.blocks) * len(held) // max(MOST_CANDIDATES, 2 * wanted))
+            part = slice(self._random.randrange(stride) if stride > 1 else 0, None, stride)
+            blocks += stratum.blocks[part]
+            odds.append(self.due(at) * stratum.shares()[part] * stride)
+            columns.append(
+                [each[part] for each in (stratum.counts, stratum.ranks, stratum.kinds, stratum.schemas)]
+            )
+        return blocks, np.concatenate(odds), np.concatenate(columns, axis=1)
 
 
 def first_worth(block: StoredBlock) -> float:

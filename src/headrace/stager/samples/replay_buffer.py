@@ -129,6 +129,7 @@ class ReplayBuffer(UnseenBuffer):
         self.fatal_puts.note_applied(draws)
         for draw in self._settle(draws) + [draw for draw in draws if draw.is_redone]:
             block, count = draw.block, draw.hi - draw.lo
+            self.reservoir.sweeps.apply(block)
             if self._config.training.replay_share:
                 block.uses.extend((version, draw.lo, draw.hi))
                 self.reservoir.note_seen(
@@ -146,9 +147,7 @@ class ReplayBuffer(UnseenBuffer):
     def forget(self, steps: ForgottenSteps) -> None:
         """The reservoir must follow."""
         super().forget(steps)
-        for block in self.undone.blocks:
-            if block.is_in(steps):
-                self.undone.let_go(block)
+        self.undone.forget(steps)
 
     def forget_used_after(self, version: int, is_sure: bool = True) -> None:
         """Forget the uses after this version, which the ledger now calls rolled back: see undone.py."""
@@ -178,7 +177,7 @@ class ReplayBuffer(UnseenBuffer):
         if draw.is_redone:
             return self.undone.take_again(draw)
         if not draw.fresh:
-            return block in self.reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in block.seen)
+            return self.reservoir.has(draw)
         if (draw.lo, draw.hi) not in block.unseen:
             return False
         block.unseen.remove((draw.lo, draw.hi))
@@ -217,7 +216,7 @@ class ReplayBuffer(UnseenBuffer):
                 self.fatal_puts.named[block.span.put] = None
             elif draw.is_redone:
                 self.undone.set_aside(draw)
-            elif not draw.fresh and block in self.reservoir:
+            elif not draw.fresh and self.reservoir.holds(block):
                 self.undone.withhold(block)
         for put in dict.fromkeys(draw.block.span.put for draw in draws):
             self._drop_if_fatal(put)

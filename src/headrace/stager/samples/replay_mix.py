@@ -7,10 +7,11 @@ gets batches of its own, and in the other batches each kind gets its share of wh
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import islice
 from random import Random
 
 from headrace.core.stored.meanings import Shape
-from headrace.stager.samples.blocks import Draw, count_of, without
+from headrace.stager.samples.blocks import LISTED, Draw, StoredBlock, count_of, fits, seen_draws, without
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
 from headrace.stager.samples.undone import UndoneSamples
@@ -40,7 +41,7 @@ class ReplayMix:
         if undone.samples and self._is_former(shape := undone.next_shape, fresh) and undone.due_among(1):
             draws = undone.draw(size, dict([shape]))
             return draws + reservoir.draw_shape(shape, size - count_of(draws), MIX)
-        if not reservoir.samples or not self._is_former(shape := reservoir.pick().block.shape, fresh):
+        if not ((pick := reservoir.pick()) and self._is_former(shape := pick.block.shape, fresh)):
             return []
         draws = reservoir.draw_shape(shape, size, MIX)
         return draws if count_of(draws) > 1 else []
@@ -69,10 +70,21 @@ class ReplayMix:
     def top_up(self, draws: list[Draw], size: int, schemas: dict[str, bytes]) -> list[Draw]:
         """Makes a batch up to this size with undone samples that fit it, and then with other replays."""
         draws = draws + self._undone.draw(max(0, size - count_of(draws)), schemas)
-        blocks = list(self._reservoir.shapes.fitting(schemas)) if count_of(draws) < size else []
-        for block in self._random.sample(blocks, min(size, len(blocks))):
-            for draw in without([Draw(block, lo, hi, False) for lo, hi in block.seen], draws):
+        for block in self._fitting(size, schemas) if count_of(draws) < size else ():
+            if count_of(draws) == size:
+                break
+            is_usable = self._reservoir.holds(block) and fits(block, schemas)
+            for draw in without(seen_draws(block), draws) if is_usable else ():
                 if count := min(draw.hi - draw.lo, size - count_of(draws)):
                     lo = self._random.randint(draw.lo, draw.hi - count)
                     draws = [*draws, Draw(block, lo, lo + count, False)]
         return draws
+
+    def _fitting(self, size: int, schemas: dict[str, bytes]) -> list[StoredBlock]:
+        """Some blocks of just these shapes, at random. If they are too many to list, it draws some first."""
+        reservoir, most = self._reservoir, max(size, LISTED)
+        listed = list(islice(reservoir.shapes.fitting(schemas), most + 1))
+        shapes = schemas.items() if len(listed) > most else ()
+        drawn = [draw.block for shape in shapes for draw in reservoir.draw_shape(shape, size, MIX)]
+        self._random.shuffle(drawn)
+        return drawn + self._random.sample(listed, min(size, len(listed)))

@@ -10,20 +10,25 @@ era, a block from elsewhere counts by its `worth`.
 
 If some stretches of time have been thinned more than others, draws are weighted: see replay_weights.py,
 and held_out.py for evaluations.
+
+Only a chore goes through all of its blocks: see chores.py.
 """
 
 from bisect import bisect_right
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
 
 from headrace.core.stored.eras import Era, LeftOut, Use, place_of
 from headrace.core.stored.forgetting import ForgottenSteps
-from headrace.stager.samples.blocks import Draw, StoredBlock, fits
+from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits, seen_draws, without
+from headrace.stager.samples.chores import Chore, Chores, Sweeps, walk
+from headrace.stager.samples.put_index import PutIndex
 from headrace.stager.samples.replay_weights import Loads, Weigh
-from headrace.stager.samples.shapes import ShapeIndex
+from headrace.stager.samples.shapes import Shape, ShapeIndex
+from headrace.stager.samples.sizes import size_class
 from headrace.stager.samples.stratum import Stratum, merged
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
@@ -39,10 +44,15 @@ class Reservoir:
         self.strata: Sequence[Stratum] = [Stratum()]  # one for each era
         self.consumers, self.loads = 1, Loads()
         self.nbytes = self.samples = 0  # the strata's sums
-        self.shapes = ShapeIndex()
+        self.shapes, self.by_put = ShapeIndex(), PutIndex()
+        self.size_classes: Counter[int] = Counter()  # of its blocks: see sizes.py
+        self.annexes: list[BlockPool] = []  # other pools that its sweeps go through: see undone.py
+        self.chores = Chores()  # its stager must `work` on these
+        self.sweeps = Sweeps(self.chores, lambda: (*self.strata, *self.annexes))
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
         self.left_out: tuple[LeftOut, ...] = ()  # see past/outdated.py
         self.forgotten = ForgottenSteps()  # no block of those comes in
+        self._gone: defaultdict[int, float] = defaultdict(float)  # by era: see `take_forgotten`
         self._loaded: Counter[tuple[int, bool]] = Counter()  # by era, and by whether they were turned away
         self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
@@ -50,11 +60,28 @@ class Reservoir:
         self.reshaped_kinds: set[str] = set()  # they have had another too, as with a later job's larger tile
 
     def __contains__(self, block: StoredBlock) -> bool:
-        return block in self.stratum(block.era)
+        return self._place_of(block) is not None
 
-    @property
-    def blocks(self) -> list[StoredBlock]:
-        return [block for stratum in self.strata for block in stratum.blocks]
+    def _place_of(self, block: StoredBlock) -> int | None:
+        """Its stratum's. Until a sweep has come to it, a block may have the number of a merged era."""
+        if block in self.strata[at := place_of(self.eras, block.era)]:
+            return at
+        return (
+            next((at for at, each in enumerate(self.strata) if block in each), None) if self.sweeps else None
+        )
+
+    def holds(self, block: StoredBlock) -> bool:
+        """Whether it is here, once the sweeps that are under way have come to it."""
+        self.sweeps.apply(block)
+        return block in self
+
+    def has(self, draw: Draw) -> bool:
+        """Likewise, for all of these samples."""
+        return self.holds(draw.block) and not without([draw], seen_draws(draw.block))
+
+    def walk(self) -> Iterator[StoredBlock]:
+        """For a chore."""
+        return walk(self.strata)
 
     @property
     def has_several_kinds(self) -> bool:
@@ -87,12 +114,20 @@ class Reservoir:
         if [era.number for era in before] == [era.number for era in eras]:
             return
         parts: list[list[int]] = [[] for _ in eras]
-        for place, (era, stratum) in enumerate(zip(before, self.strata, strict=True)):
-            parts[at := place_of(eras, era.number)].append(place)
-            # A number that a fallen leader gave may be given again, so no block keeps one that has gone.
-            for block in stratum.blocks if eras[at].number != era.number else ():
-                block.era = eras[at].number
+        for place, era in enumerate(before):
+            parts[place_of(eras, era.number)].append(place)
+        numbers = {era.number for era in eras}
+        is_renumbered = any(
+            each.blocks for era, each in zip(before, self.strata, strict=True) if era.number not in numbers
+        )
         self.strata = [self._merged(before, places) for places in parts]
+        if is_renumbered:
+            self.sweeps.begin(self._renumber)
+
+    def _renumber(self, block: StoredBlock) -> None:
+        """A number that a fallen leader gave may be given again, so no block keeps one that has gone."""
+        if (at := self._place_of(block)) is not None:
+            block.era = self.eras[at].number
 
     def _merged(self, eras: Sequence[Era], places: list[int]) -> Stratum:
         """One stratum for those at these places, among the eras as they were."""
@@ -104,6 +139,7 @@ class Reservoir:
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int, is_first: bool = True) -> None:
         """These samples have just been used or held out. Call `shrink` afterwards."""
+        self.sweeps.apply(block)
         if block.is_in(self.forgotten):
             return
         stratum = self.stratum(era)
@@ -122,6 +158,7 @@ class Reservoir:
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
+        self.sweeps.apply(block)
         if self.turns_away(block):
             return
         block.era = self._known(block.era)
@@ -136,20 +173,26 @@ class Reservoir:
 
     def _count_in(self, block: StoredBlock) -> None:
         self.nbytes += block.nbytes
+        self.by_put.add(block)
+        self.size_classes[size_class(block)] += 1
         if not fits(block, self._first_schemas):
             self.reshaped_kinds.add(block.span.put.kind)
 
-    def review_shapes(self, undone: list[StoredBlock]) -> None:
-        """Forgets those that no block has any more, here or among these."""
-        self._first_schemas = {}
-        misfits = (block for block in self.blocks + undone if not fits(block, self._first_schemas))
-        self.reshaped_kinds = {block.span.put.kind for block in misfits}
+    def review_shapes(self, others: Iterable[Shape]) -> None:
+        """Forgets those that no block here has any more, and that are not among these."""
+        first = self._first_schemas = {}
+        shapes = (*self.shapes.samples, *others)
+        self.reshaped_kinds = {kind for kind, schema in shapes if first.setdefault(kind, schema) != schema}
 
     def remove(self, block: StoredBlock) -> None:
-        self.stratum(block.era).remove(block)
+        at = self._place_of(block)
+        assert at is not None
+        self.strata[at].remove(block)
         self.nbytes -= block.nbytes
         self.samples -= sum(hi - lo for lo, hi in block.seen)
         self.shapes.forget(block)
+        self.by_put.remove(block)
+        self.size_classes[size_class(block)] -= 1
 
     def turns_away(self, block: StoredBlock) -> bool:
         is_forgotten = block.is_in(self.forgotten)
@@ -167,20 +210,35 @@ class Reservoir:
         shares = {era: n / (n + loaded[era, False]) for (era, is_gone), n in loaded.items() if is_gone and n}
         return [(era, round(share * self.weight(place_of(self.eras, era)))) for era, share in shares.items()]
 
-    def forget(self, steps: ForgottenSteps) -> list[tuple[int, int]]:
-        """Returns eras, each with about how many of its samples those that went stood for."""
-        self.forgotten, gone = steps, []
-        for at, stratum in enumerate(self.strata):
-            part, before = self.part(at), stratum.samples
-            for block in [block for block in stratum.blocks if block.is_in(steps)]:
+    def forget(self, steps: ForgottenSteps) -> None:
+        """No sample of those is drawn from now on, though the sweep that removes them may go on."""
+        self.forgotten = steps
+        units = [self.part(at) / max(1, each.samples) for at, each in enumerate(self.strata)]
+        eras = self.eras
+
+        def remove_if_forgotten(block: StoredBlock) -> None:
+            if block.is_in(steps) and (at := self._place_of(block)) is not None:
+                stratum, number = self.strata[at], self.eras[at].number
+                before = stratum.samples
                 self.remove(block)
-            if stratum.samples < before:
-                gone.append((self.eras[at].number, round(part * (1 - stratum.samples / before))))
-                stratum.first_uses *= stratum.samples / before
-        return gone
+                self._gone[number] += units[place_of(eras, number)] * (before - stratum.samples)
+                stratum.first_uses *= stratum.samples / max(1, before)
+
+        self.sweeps.begin(remove_if_forgotten)
+
+    def take_forgotten(self) -> list[tuple[int, int]]:
+        """Once no sweep is under way: eras, each with about how many of its samples have been forgotten."""
+        if self.sweeps:
+            return []
+        gone, self._gone = self._gone, defaultdict(float)
+        return [(era, round(samples)) for era, samples in sorted(gone.items())]
 
     def shrink(self) -> None:
         """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""
+        if self.nbytes > self.capacity:
+            self.chores.begin_unless_running("shrink", self._shrink())
+
+    def _shrink(self) -> Chore:
         while self.nbytes > self.capacity:
             held = [at for at, stratum in enumerate(self.strata) if stratum.blocks]
             stratum = self.strata[at := max(held, key=self._kept_share)]
@@ -193,6 +251,7 @@ class Reservoir:
                 self._let_go(at, stratum.worst(), is_by_key=True)
             else:
                 self._let_go(at, self._random.choice(stratum.blocks), is_by_key=False)
+            yield
 
     def _let_go(self, at: int, block: StoredBlock, is_by_key: bool) -> None:
         self.remove(block)
@@ -224,15 +283,21 @@ class Reservoir:
 
         They fit a batch with these schemas. With None, they need not fit each other.
         """
+        if not self.sweeps:
+            return self._draw(wanted, parts, schemas)
+        draws = self._draw(wanted, parts, None if schemas is None else dict(schemas))
+        return [draw for draw in draws if self.has(draw) and fits(draw.block, schemas)]
+
+    def _draw(self, wanted: int, parts: int, schemas: dict[str, bytes] | None) -> list[Draw]:
         draws: list[Draw] = []
         each = -(-wanted // parts)
         for at, count in self._share_out(min(wanted, self.samples), each).items():
             draws += self.strata[at].draw(count, each, MOST_WEIGHED * count // wanted, schemas, self._random)
         return draws
 
-    def pick(self) -> Draw:
-        """One sample, each of the run's as likely as any. There must be one."""
-        return self.draw(1, 1, {})[0]
+    def pick(self) -> Draw | None:
+        """One sample, each of the run's as likely as any. During a sweep it may find none."""
+        return next(iter(self.draw(1, 1, {})), None)
 
     def draw_shape(self, shape: tuple[str, bytes], wanted: int, parts: int) -> list[Draw]:
         """Up to `wanted` different samples of this kind and schema."""

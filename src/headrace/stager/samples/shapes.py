@@ -19,7 +19,8 @@ class ShapeIndex:
 
     def note(self, block: StoredBlock, more: int) -> None:
         """So many of the block's samples have come or, if negative, gone."""
-        blocks = self._blocks.setdefault(shape := block.shape, Counter())
+        if (blocks := self._blocks.get(shape := block.shape)) is None:
+            blocks = self._blocks[shape] = Counter()
         blocks[block] += more
         self.samples[shape] += more
         if not blocks[block]:
@@ -28,7 +29,8 @@ class ShapeIndex:
             del self._blocks[shape], self.samples[shape]
 
     def forget(self, block: StoredBlock) -> None:
-        self.note(block, -self._blocks.get(block.shape, Counter())[block])
+        if blocks := self._blocks.get(block.shape):
+            self.note(block, -blocks[block])
 
     def end_turn(self, schemas: dict[str, bytes]) -> None:
         for shape in schemas.items():

@@ -79,9 +79,10 @@ class Shortlist:
         buffer = self._buffer
         self._spares = list(filter(buffer.take_again, self._spares))
         for _ in range(PICKS if buffer.reservoir.samples else 0):
-            self._keep_spare(buffer.reservoir.pick(), size)
+            if pick := buffer.reservoir.pick():
+                self._keep_spare(pick, size)
         for lacking in sorted((+self._owed).keys() - {size_class(each.block) for each in self._spares}):
-            if all(size_class(block) != lacking for block in buffer.reservoir.blocks):
+            if not buffer.reservoir.size_classes[lacking]:
                 buffer.owe_replays(self._owed.pop(lacking))
 
     def order(self, draws: list[Draw], size: int, cost: Cost, like_s: float, usual_s: float) -> list[Draw]:

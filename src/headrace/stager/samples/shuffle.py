@@ -239,7 +239,7 @@ class Shuffler:
         self._outlets: dict[int, Outlet] = {}
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
-        self._retry_due = self._work_due = False
+        self._retry_due = self._work_due = self._turn_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
         self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
         self._was_overloaded = False  # or its load in doubt, when the run was last seen running
@@ -380,6 +380,20 @@ class Shuffler:
             room(budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks)
         )
         self._view.memory.limit(self._view.shared_bytes - self.gate.arriving_bytes)  # see TRUSTED_BYTES
+
+    def tend_reservoirs(self) -> None:
+        """Gives their chores one turn after another, with the messages that have come in between."""
+
+        def work() -> None:
+            self._turn_due = False
+            for each in chores:
+                each.work()
+            self.tend_reservoirs()
+
+        chores = self.buffer.reservoir.chores, self.eval_buffer.reservoir.chores
+        if any(chores) and not self._turn_due:
+            self._turn_due = True
+            self._view.host.after(0, work)
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""

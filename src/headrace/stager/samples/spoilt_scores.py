@@ -7,9 +7,16 @@ such batches fail, the score is that of the others, and the samples are let go.
 
 import math
 
-from headrace.stager.samples.blocks import Draw, StoredBlock, without
+from headrace.stager.samples.blocks import Draw, StoredBlock, seen_draws, without
+from headrace.stager.samples.chores import Chore
 from headrace.stager.samples.non_finite import Source, Strikes, sort_out, source_of
 from headrace.stager.samples.reservoir import Reservoir
+
+SPOILT = "spoilt"  # the name of a chore, for which a save waits
+
+
+def _tainted_in(block: StoredBlock) -> list[Draw]:
+    return sort_out(seen_draws(block))[1].get(source_of(block), [])
 
 
 class SpoiltScores:
@@ -68,26 +75,36 @@ class SpoiltScores:
 
         Those stay that are no later than a tainted sample which was trained on: the script masked it then.
         """
-        guilty, self._has_swept = () if self._has_swept else self.guilty, True
-        for source in guilty:
-            used = sorted(self._of(replays, source), key=lambda draw: -draw.block.span.put.step)
-            masked = next((draw.block.span.put.step for draw in used if sort_out([draw])[1]), -math.inf)
-            later = [draw for draw in self._of(self._held_out, source) if draw.block.span.put.step > masked]
-            self._let_go(sort_out(later)[1].get(source, []))
+        if self.guilty and not self._has_swept:
+            self._held_out.chores.begin(SPOILT, self._sweep(set(self.guilty), replays))
+        self._has_swept = True
 
-    @staticmethod
-    def _of(reservoir: Reservoir, source: Source) -> list[Draw]:
-        blocks = (block for block in reservoir.blocks if source_of(block) == source)
-        return [Draw(block, lo, hi, False) for block in blocks for lo, hi in block.seen]
+    def _sweep(self, guilty: set[Source], replays: Reservoir) -> Chore:
+        tainted: list[list[Draw]] = []  # each block's
+        masked: dict[Source, int] = {}  # the last such step; at first, the one before any that is held out
+        for block in self._held_out.walk():
+            if (source := source_of(block)) in guilty and (draws := _tainted_in(block)):
+                tainted.append(draws)
+                masked[source] = min(block.span.put.step - 1, masked.get(source, block.span.put.step))
+            yield
+        for block in replays.walk() if tainted else ():
+            source, step = source_of(block), block.span.put.step
+            if step > masked.get(source, step) and _tainted_in(block):
+                masked[source] = step
+            yield
+        for draws in tainted:
+            if (block := draws[0].block).span.put.step > masked[source_of(block)]:
+                self._let_go(draws)
+            yield
 
     def _let_go(self, draws: list[Draw]) -> None:
         by_block: dict[StoredBlock, list[Draw]] = {}
         for draw in draws:
             by_block.setdefault(draw.block, []).append(draw)
         for block, gone in by_block.items():
-            if block in self._held_out:
+            if self._held_out.holds(block):
                 self._held_out.remove(block)
-                left = without([Draw(block, lo, hi, False) for lo, hi in block.seen], gone)
+                left = without(seen_draws(block), gone)
                 block.seen = [(draw.lo, draw.hi) for draw in left]
                 if left:
                     self._held_out.add(block)

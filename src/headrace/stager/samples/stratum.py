@@ -2,9 +2,9 @@
 
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +26,7 @@ class Stratum(BlockPool):
         self.ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
         self._births, self._weights = array("d"), array("d")  # likewise
         self._worths, self._loads = array("d"), array("d")  # likewise
+        self.block_steps = array("d")  # likewise
         self.is_inherited = False  # some block has come from elsewhere
         self._is_uneven = False  # in worth
         self.left_out = 0  # of the era's samples, for which none here stands: see past/outdated.py
@@ -52,6 +53,7 @@ class Stratum(BlockPool):
         self._weights.append(1.0)
         self._worths.append(block.worth or 1.0)
         self._loads.append(block.load)
+        self.block_steps.append(block.span.put.step)
         self.is_inherited |= block.worth > 0
         self._is_uneven |= self._worths[-1] != self._worths[0]
         self.samples += self.counts[-1]
@@ -62,7 +64,7 @@ class Stratum(BlockPool):
         if block not in self:  # what was seen of it before has been let go
             block.seen = []
             self.add(block)
-        self.counts[self._place[block.luck]] += hi - lo
+        self.counts[self._place[id(block)]] += hi - lo
         self.samples += hi - lo
         self._note_had(block, hi - lo)
         if block.seen and block.seen[-1][1] == lo:
@@ -73,19 +75,29 @@ class Stratum(BlockPool):
         self.sizes.had[size_class(block)] += samples
 
     def _columns(self) -> list["array[Any]"]:
-        return [self.counts, self.ranks, self._births, self._weights, self._worths, self._loads]
+        own = self.counts, self.ranks, self._births, self._weights, self._worths, self._loads
+        return [*super()._columns(), *own, self.block_steps]
 
     def remove(self, block: StoredBlock) -> None:
-        self.samples -= self.counts[self._place[block.luck]]
-        for column in self._columns():
-            column[self._place[block.luck]] = column[-1]
-            column.pop()
+        place = self._place[id(block)]
+        self.samples -= self.counts[place]
+        self._write_back(block, place)
         super().remove(block)
 
-    def absorb_counts(self, other: "Stratum") -> None:
+    def _write_back(self, block: StoredBlock, place: int) -> None:
+        """A merge changes only the arrays, and the block may come back. A stager's own keeps no worth."""
+        block.worth = self._worths[place] if block.worth else 0.0
+
+    def merge(self, other: Self) -> None:
+        self.absorb(other)
+        self.samples += other.samples
         self.stands_for += other.stands_for
         self.left_out += other.left_out
         self.first_uses += other.first_uses
+        self.is_inherited |= other.is_inherited
+        self._is_uneven = bool(self.blocks) and bool(np.ptp(np.frombuffer(self._worths)))
+        self.steps = spanning(self.steps, other.steps if other.blocks else None)
+        self.sizes.had += other.sizes.had
 
     def worths(self) -> Floats:
         """Of each block's samples, beside the others here."""
@@ -102,8 +114,8 @@ class Stratum(BlockPool):
     def even_out(self) -> None:
         """Makes the mean worth 1. Those of two eras cannot be compared."""
         mean = self.mean_worth
-        for at, block in enumerate(self.blocks if self.is_inherited else ()):
-            block.worth = self._worths[at] = self._worths[at] / mean
+        if self.is_inherited:
+            self._worths = array("d", (np.frombuffer(self._worths) / mean).tobytes())
 
     def reweigh(self, weigh: Weigh | None, has_lost: bool, loads: Loads) -> None:
         earlier = np.array(self._loads if self.is_inherited else ())
@@ -117,8 +129,9 @@ class Stratum(BlockPool):
             self._weights = array("d", weights.tobytes())
             self.mean_weight = float(np.average(weights, weights=np.multiply(self.counts, self._worths)))
 
-    def _odds(self) -> Floats:
-        return np.frombuffer(self._worths) * (np.frombuffer(self._weights) if self.is_weighted else 1.0)
+    def _odds(self, part: slice) -> Floats:
+        weights = np.frombuffer(self._weights)[part] if self.is_weighted else 1.0
+        return np.frombuffer(self._worths)[part] * weights
 
     def draw(
         self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes] | None, random: Random
@@ -136,7 +149,7 @@ class Stratum(BlockPool):
         counts = np.frombuffer(self.counts, np.int64)[first::stride][order]
         sums, shift = counts.cumsum(), 0
         if self.is_weighted or self._is_uneven:
-            weights = self._odds()[first::stride][order]
+            weights = self._odds(slice(first, None, stride))[order]
             lent = (_parts(counts, weights, wanted).cumsum() + random.random()).astype(np.int64)
             if lent[-1] >= wanted:
                 sums, shift = lent, random.getrandbits(62)
@@ -152,7 +165,7 @@ class Stratum(BlockPool):
 
     def _draw_few(self, wanted: int, schemas: dict[str, bytes] | None, random: Random) -> list[Draw]:
         weights, draws = self._weights if self.is_weighted else [1.0] * len(self.blocks), []
-        for at in self.sizes.picks(self.blocks, self._odds().tolist(), random):
+        for at in self.sizes.picks(self.blocks, self._odds(slice(None)).tolist(), random):
             if fits(block := self.blocks[at], schemas):
                 weight = weights[at] if self._tells_weights else 1.0
                 draws.append(Draw(block, *_run_from(block.seen, 1), False, replay_weight=weight))
@@ -164,7 +177,7 @@ class Stratum(BlockPool):
 class Circle(NamedTuple):
     """The samples that some blocks lend, laid end to end."""
 
-    blocks: list[StoredBlock]
+    blocks: Sequence[StoredBlock]
     order: NDArray[np.intp]  # their indices
     regions: NDArray[Any]  # a rising number for each, such as its rank
     sums: NDArray[np.int64]  # where each ends
@@ -220,11 +233,7 @@ def merged(strata: list[Stratum]) -> Stratum:
         each.even_out()
     for other in strata:
         if other is not largest:
-            largest.absorb_counts(other)
-            had = largest.sizes.had + other.sizes.had
-            for block in other.blocks:
-                largest.add(block)
-            largest.sizes.had = had
+            largest.merge(other)
     return largest
 
 

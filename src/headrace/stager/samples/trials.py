@@ -2,6 +2,7 @@
 
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.stager.samples.blocks import Draw, count_of
+from headrace.stager.samples.chores import BLOCKS_A_TURN
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 
 
@@ -15,7 +16,8 @@ def keep_tainted_apart(buffer: ReplayBuffer, draws: list[Draw]) -> list[Draw]:
         return draws
     size, schemas = count_of(draws), dict(draw.block.shape for draw in reversed(draws))
     while (missing := size - count_of(usual)) > 0 and count_of(trials.get(None, [])) < size:
-        if not (more := buffer.draw_fresh(missing, schemas)):
+        is_searched = sum(map(len, trials.values())) > size + BLOCKS_A_TURN  # suspects may be all there is
+        if is_searched or not (more := buffer.draw_fresh(missing, schemas)):
             break
         clean, tainted = buffer.strikes.set_apart(more)
         usual += clean

@@ -14,22 +14,53 @@ original, so each stager that holds it serves it. It therefore does not come as 
 its uses are a set in the ledger: one more changes nothing.
 """
 
-import math
 from array import array
 from collections import OrderedDict
-from dataclasses import replace
 from itertools import chain, islice
 from random import Random
+from typing import Any
 
 from pyroaring import BitMap
 
+from headrace.core.columns import Columns
+from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.undoing import Undone
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
+from headrace.stager.samples.chores import Chore
+from headrace.stager.samples.put_index import PutIndex
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
 from headrace.stager.samples.shapes import ShapeIndex
 
 Ranges = list[tuple[int, int]]
+
+
+class UndonePool(BlockPool):
+    """Its arrays have what a fair draw needs, so that one can be made from it and the reservoir together."""
+
+    def __init__(self, capacity: float) -> None:
+        super().__init__(capacity, lambda block: block.luck)
+        self.counts, self.eras = array("q"), array("q")  # the first is of the samples that are here
+        self.block_steps, self.worths = array("d"), array("d")
+        self.by_put = PutIndex()
+
+    def _columns(self) -> list["array[Any]"]:
+        return [*super()._columns(), self.counts, self.eras, self.block_steps, self.worths]
+
+    def add(self, block: StoredBlock) -> None:
+        super().add(block)
+        self.counts.append(0)
+        self.eras.append(block.era)
+        self.block_steps.append(block.span.put.step)
+        self.worths.append(block.worth)
+        self.by_put.add(block)
+
+    def count(self, block: StoredBlock, more: int) -> None:
+        self.counts[self._place[id(block)]] += more
+
+    def remove(self, block: StoredBlock) -> None:
+        super().remove(block)
+        self.by_put.remove(block)
 
 
 class UndoneSamples:
@@ -41,14 +72,16 @@ class UndoneSamples:
         self._aside: dict[StoredBlock, Ranges] = {}
         self.held_back_kinds: set[str] = set()  # their samples are set aside until `release`
         # The blocks of both. Its capacity is the room that they share with the reservoir.
-        self._pool = BlockPool(reservoir.capacity, lambda block: block.luck)
+        self.pool = UndonePool(reservoir.capacity)
+        self._sweeps = reservoir.sweeps
+        reservoir.annexes.append(self.pool)
         self.samples = 0  # that wait to be served
         self.shapes = ShapeIndex()  # of those
 
     @property
     def nbytes(self) -> int:
         """Of the blocks, less those being drawn from that the reservoir counts already."""
-        return self._pool.nbytes - sum(block.nbytes for block in self._open() if block in self._reservoir)
+        return self.pool.nbytes - sum(block.nbytes for block in self._open() if block in self._reservoir)
 
     @property
     def next_shape(self) -> tuple[str, bytes]:
@@ -60,48 +93,63 @@ class UndoneSamples:
 
     def follow(self, undone: Undone) -> None:
         """Sorts all used samples afresh. A retrain from an abandoned checkpoint brings uses back, too."""
-        self._undone, reservoir = undone, self._reservoir
-        held = {block: self.let_go(block) for block in self.blocks}
+        self._undone = undone
+        self._sweeps.begin(self._sort_afresh)
+
+    def _sort_afresh(self, block: StoredBlock) -> None:
+        reservoir = self._reservoir
         # If a block's last use is in the history, so are those before.
-        for block in [block for block in reservoir.blocks if block.used_in in undone]:
-            if block.is_copy:  # the others are to be asked again
-                reservoir.stratum(block.era).stands_for = 0.0
-            held[block] = held.get(block, []) + self._sort(block)
-        for block in self._random.sample(list(held), len(held)):
-            block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
-            self.put(block, held[block])
+        is_undone = block in reservoir and block.used_in in self._undone
+        if not (is_undone or block in self.pool):
+            return
+        if is_undone and block.is_copy:  # the others are to be asked again
+            reservoir.stratum(block.era).stands_for = 0.0
+        held = (self.let_go(block) if block in self.pool else []) + (self._sort(block) if is_undone else [])
+        block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
+        self.put(block, held)
 
     def erase_after(self, version: int, is_sure: bool) -> None:
         """A restore has erased the later uses. A sample stays only if it had one before a retrain.
 
         If it is not sure that all of those are erased, no sample of this job is served again for it.
         """
-        for block in [block for block in self._reservoir.blocks if block.used_in > version]:
-            uses = uses_in(block)
-            block.uses = array("I", chain.from_iterable(use for use in uses if use[0] <= version))
-            stratum = self._reservoir.stratum(block.era)
-            before, undone = stratum.samples, _numbers(self._sort(block))
-            stratum.first_uses *= (stratum.samples + len(undone)) / max(1, before)
-            if not (is_sure or block.is_carried):
-                undone -= _numbers([(lo, hi) for at, lo, hi in uses if at > version])
-            self.put(block, _runs(undone))
-        for block in list(self._aside):
-            uses = [use for use in uses_in(block) if use[0] <= version]
-            block.uses = array("I", chain.from_iterable(uses))
-            self._aside[block] = _runs(_numbers(self._aside[block]) & _numbers([use[1:] for use in uses]))
-            if not (self._aside[block] or block in self._ranges):
-                self.let_go(block)
+
+        def erase(block: StoredBlock) -> None:
+            if block.used_in > version and block in self._reservoir:
+                self._erase_used(block, version, is_sure)
+            if block in self._aside:
+                self._erase_set_aside(block, version)
+
+        self._sweeps.begin(erase)
+
+    def _erase_used(self, block: StoredBlock, version: int, is_sure: bool) -> None:
+        uses = uses_in(block)
+        block.uses = array("I", chain.from_iterable(use for use in uses if use[0] <= version))
+        stratum = self._reservoir.stratum(block.era)
+        before, undone = stratum.samples, _numbers(self._sort(block))
+        stratum.first_uses *= (stratum.samples + len(undone)) / max(1, before)
+        if not (is_sure or block.is_carried):
+            undone -= _numbers([(lo, hi) for at, lo, hi in uses if at > version])
+        self.put(block, _runs(undone))
+
+    def _erase_set_aside(self, block: StoredBlock, version: int) -> None:
+        uses = [use for use in uses_in(block) if use[0] <= version]
+        block.uses = array("I", chain.from_iterable(uses))
+        self._aside[block] = _runs(_numbers(self._aside[block]) & _numbers([use[1:] for use in uses]))
+        if not (self._aside[block] or block in self._ranges):
+            self.let_go(block)
 
     def take(self, block: StoredBlock) -> None:
         """A block from a file or a bequest. Each has the same chance of the room, undone or not."""
         reservoir = self._reservoir
+        most_bytes = max(self.pool.capacity, reservoir.nbytes + self.nbytes)  # any more is a chore's work
         reservoir.add(block)
         if block not in reservoir:  # its step is forgotten
             return
         if any(version in self._undone for version in set(block.uses[::3])):
             self.put(block, self._sort(block))
-        while self._pool.blocks and reservoir.nbytes + self.nbytes > self._pool.capacity:
-            pools = [pool for pool in (self._pool, *reservoir.strata) if pool.blocks]
+        while self.pool.blocks and reservoir.nbytes + self.nbytes > most_bytes:
+            pools = [pool for pool in (self.pool, *reservoir.strata) if pool.blocks]
             if len({each for pool in pools for each in pool.blocks[:2]}) == 1:
                 return
             self.let_go(worst := max((pool.worst() for pool in pools), key=lambda each: each.luck))
@@ -118,6 +166,7 @@ class UndoneSamples:
 
     def put(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool = False) -> None:
         """Takes samples that have been used. Those whose use is in the history go to the reservoir."""
+        self._sweeps.apply(block)
         used, undone = self._split(block, ranges)
         for lo, hi in used:
             self._reservoir.note_seen(block, lo, hi, block.era, is_first=False)
@@ -126,9 +175,10 @@ class UndoneSamples:
     def _hold(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool) -> None:
         if ranges and not block.is_in(self._reservoir.forgotten):
             (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(ranges)
-            self._count(block, 0 if is_set_aside else sum(hi - lo for lo, hi in ranges))
-            if block not in self._pool:
-                self._pool.add(block)
+            if block not in self.pool:
+                self.pool.add(block)
+            self.pool.count(block, count := sum(hi - lo for lo, hi in ranges))
+            self._count(block, 0 if is_set_aside else count)
 
     def _count(self, block: StoredBlock, more: int) -> None:
         self.shapes.note(block, more)
@@ -137,6 +187,11 @@ class UndoneSamples:
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
         """Those with a use in the history, and those with only others. It sets `used_in` to the last such."""
+        if len(block.uses) == 3 and ranges == [tuple(block.uses[1:])]:  # as for most small blocks
+            if block.uses[0] in self._undone:
+                return [], ranges
+            block.used_in = block.uses[0]
+            return ranges, []
         used, abandoned, held = BitMap(), BitMap(), _numbers(ranges)
         for version, lo, hi in uses_in(block):
             if version in self._undone:
@@ -167,11 +222,19 @@ class UndoneSamples:
 
     def _fitting(self, schemas: dict[str, bytes]) -> list[StoredBlock]:
         """Among many shapes, the open blocks may have too few of the batch's."""
-        blocks = [each for each in self._open() if fits(each, schemas)]
-        return blocks or list(islice(self.shapes.fitting(schemas), self._most_open))
+        blocks = [each for each in self._swept(self._open()) if fits(each, schemas)]
+        others = [] if blocks else self._swept(list(islice(self.shapes.fitting(schemas), self._most_open)))
+        return blocks or [each for each in others if fits(each, schemas)]
+
+    def _swept(self, blocks: list[StoredBlock]) -> list[StoredBlock]:
+        """Those that still wait, once any sweep has come to them."""
+        for block in blocks:
+            self._sweeps.apply(block)
+        return [block for block in blocks if block in self._ranges]
 
     def take_again(self, draw: Draw) -> bool:
         """As `ReplayBuffer.take_again`."""
+        self._sweeps.apply(draw.block)
         if (draw.lo, draw.hi) not in self._ranges.get(draw.block, ()):
             return False
         self._ranges[draw.block].remove((draw.lo, draw.hi))
@@ -180,14 +243,16 @@ class UndoneSamples:
 
     def _note_drawn(self, draw: Draw) -> None:
         self._count(draw.block, draw.lo - draw.hi)
+        self.pool.count(draw.block, draw.lo - draw.hi)
         if not self._ranges[draw.block]:
             del self._ranges[draw.block]
             if draw.block not in self._aside:
-                self._pool.remove(draw.block)
+                self.pool.remove(draw.block)
 
     def set_aside(self, draw: Draw) -> None:
         """Its samples are served no more, whether it has been given back or not."""
         block, refused = draw.block, [(draw.lo, draw.hi)]
+        self._sweeps.apply(block)
         waiting = _numbers(self._ranges.pop(block, []))
         self._count(block, -len(waiting))
         self.put(block, refused + self.let_go(block), is_set_aside=True)
@@ -201,46 +266,59 @@ class UndoneSamples:
         block.seen = []
 
     def release(self, kinds: set[str]) -> None:
+        def release(block: StoredBlock) -> None:
+            if block in self._aside and block.span.put.kind in released:
+                self.put(block, self.let_go(block))
+
         if released := self.held_back_kinds & kinds:
             self.held_back_kinds -= released
-            for block in [block for block in self._aside if block.span.put.kind in released]:
-                self.put(block, self.let_go(block))
+            self._sweeps.begin(release)
+
+    def forget(self, steps: ForgottenSteps) -> None:
+        def let_go_if_forgotten(block: StoredBlock) -> None:
+            if block in self.pool and block.is_in(steps):
+                self.let_go(block)
+
+        if self.pool.blocks or self._sweeps:
+            self._sweeps.begin(let_go_if_forgotten)
+
+    def reshape(self, block: StoredBlock, columns: Columns) -> None:
+        """Gives a block another schema. It must not be in the reservoir just now."""
+        waiting = sum(hi - lo for lo, hi in self._ranges.get(block, ()))
+        self.shapes.note(block, -waiting)
+        block.columns = columns
+        self.shapes.note(block, waiting)
 
     def let_go(self, block: StoredBlock) -> Ranges:
         """Returns the samples that it had here."""
         waiting = self._ranges.pop(block, [])
         self._count(block, -sum(hi - lo for lo, hi in waiting))
-        if block in self._pool:
-            self._pool.remove(block)
+        if block in self.pool:
+            self.pool.remove(block)
         return waiting + self._aside.pop(block, [])
 
-    @property
-    def blocks(self) -> list[StoredBlock]:
-        return list(self._pool.blocks)
-
     def shrink(self, nbytes: float) -> None:
-        """What is set aside may stay for good, so it gives the reservoir up to half of the room."""
-        self._pool.capacity = nbytes
-        room = (
-            nbytes if self._reservoir.is_refilling else max(nbytes / 2, 0.9 * nbytes - self._reservoir.nbytes)
-        )
-        while self.nbytes > room and len(self._pool.blocks) > 1:
-            self.let_go(self._random.choice(self._pool.blocks))
+        self.pool.capacity = nbytes
+        self._reservoir.chores.begin_unless_running("shrink undone", self._shrink())
 
-    def with_the_used(self) -> Reservoir:
-        """What the reservoir would be if nothing were undone. It is only to be read."""
-        reservoir = self._reservoir
-        if not self._pool.blocks:
-            return reservoir
-        whole = Reservoir(reservoir.use, math.inf, self._random)
-        whole.follow(reservoir.eras, reservoir.consumers)
-        whole.loads = reservoir.loads
-        for block in dict.fromkeys([*reservoir.blocks, *self._pool.blocks]):
-            ranges = self._ranges.get(block, []) + self._aside.get(block, [])
-            whole.add(replace(block, seen=_runs(_numbers(ranges + block.seen * (block in reservoir)))))
-        for stratum, own in zip(whole.strata, reservoir.strata, strict=True):
-            stratum.stands_for, stratum.first_uses = own.stands_for, own.first_uses
-        return whole
+    def _shrink(self) -> Chore:
+        while len(self.pool.blocks) > 1 and self.nbytes > self._room_bytes():
+            self.let_go(self._random.choice(self.pool.blocks))
+            yield
+
+    def _room_bytes(self) -> float:
+        """What is set aside may stay for good, so it gives the reservoir up to half of the room."""
+        nbytes, reservoir = self.pool.capacity, self._reservoir
+        is_refilling = reservoir.is_refilling or bool(self._sweeps)
+        return nbytes if is_refilling else max(nbytes / 2, 0.9 * nbytes - reservoir.nbytes)
+
+    def with_the_used(self, block: StoredBlock) -> Ranges:
+        """The samples of a block that the reservoir would have if nothing were undone."""
+        seen = block.seen if self._reservoir.holds(block) else []
+        if block not in self.pool:
+            return seen
+        ranges = seen + self._ranges.get(block, []) + self._aside.get(block, [])
+        return _runs(_numbers(ranges)) if len(ranges) > 1 else ranges
 
 
 def uses_in(block: StoredBlock) -> list[tuple[int, int, int]]:

@@ -7,7 +7,7 @@ a *chore*, of which a few hundred blocks are done at a time.
 
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from heapq import nsmallest
 from itertools import islice
@@ -25,6 +25,7 @@ from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
+from headrace.stager.samples.chores import BLOCKS_A_TURN, Chore, walk
 from headrace.stager.samples.fatal_puts import FatalPuts
 from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.sampling import DrawnShares, Thresholds, rounded, threshold_for
@@ -34,10 +35,7 @@ from headrace.stager.samples.sizes import Overflows
 from headrace.stager.samples.unseen_queue import UnseenQueue
 
 SPARED = 1e9  # a weight in the drop policy
-BLOCKS_A_TURN = 512  # about 15 ms
 SET_APART_A_TURN = 4096  # each turn of that searches all blocks
-
-Chore = Iterator[None]  # it yields after each block
 
 
 class UnseenBuffer:
@@ -251,8 +249,10 @@ class UnseenBuffer:
         self._begin(self._evict_forgotten())
 
     def _evict_forgotten(self) -> Chore:
-        blocks = [block for block in self._unseen.blocks if block.is_in(self._forgotten)]
-        yield from self._evict_all(blocks, Reason.FORGOTTEN)
+        for block in walk([self._unseen]):
+            if block in self._unseen and block.is_in(self._forgotten):
+                self._evict(block, Reason.FORGOTTEN)
+            yield
 
     def drop_born_before(self, time: float, reason: Reason) -> None:
         self._begin(self._evict_all([block for block in self._unseen.blocks if block.born < time], reason))
