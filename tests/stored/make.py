@@ -2,14 +2,14 @@
 
 At each release that raises the format, run this with that release's code, and keep both files for good:
 
-    python tests/stored/make.py tests/stored/packed/format-8-closed.tar.xz
-    python tests/stored/make.py tests/stored/packed/format-8-crashed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-9-closed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-9-crashed.tar.xz
 
 The formats so far were made by commits 283ceb9 (which had no number, and is 0 here), ef7119d, 15a835a7,
-8fc18f81, 7ce01a28, d9f578cf, cc3b1b97 and 29413084. Each run holds steps out on both sides of step 1,000,
-where the draws of earlier releases differ. It loses a stager and a feeder, and is compacted if its release
-could do that. From format 6 on, an earlier job has saved samples, and a retrain goes back to that job's
-checkpoint.
+8fc18f81, 7ce01a28, d9f578cf, cc3b1b97, 29413084 and 4689f869. Each run holds steps out on both sides of step
+1,000, where the draws of earlier releases differ. It loses a stager and a feeder, and is compacted if its
+release could do that. From format 6 on, an earlier job has saved samples, and a retrain goes back to that
+job's checkpoint.
 """
 
 import json

@@ -26,8 +26,8 @@ from headrace.storage.etcd.settings import peer_address, peer_addresses
 from headrace.storage.identity import (
     check_directories,
     check_keeper_count,
+    has_format_since,
     has_other_keepers,
-    has_todays_format,
     mark_begun,
     record_identity,
     unused_mark,
@@ -156,7 +156,7 @@ def note_format(run: Run) -> None:
 
 def _lacks_format(run: Run) -> bool:
     matters = bool(run.config.training.held_out_share) and not run.config.run.format
-    return matters and not has_todays_format(run) and has_begun(run)
+    return matters and not has_format_since(run, 8) and has_begun(run)
 
 
 def _settings(run: Run) -> tomlkit.TOMLDocument:

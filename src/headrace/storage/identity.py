@@ -122,10 +122,10 @@ def check_formats(run: Run) -> None:
             _check_format(run.keeper_directory(index), known)
 
 
-def has_todays_format(run: Run) -> bool:
-    """Whether a keeper of this release has been in one of the directories in sight."""
+def has_format_since(run: Run, first: int) -> bool:
+    """Whether a keeper of that format, or of a later one, has been in one of the directories in sight."""
     known = (_identity_in(run, index) for index in range(len(run.config.run.keepers)))
-    return any(each.format == FORMAT for each in known if each)
+    return any(each.format >= first for each in known if each)
 
 
 def check_keeper_count(run: Run) -> None:

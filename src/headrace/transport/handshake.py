@@ -40,7 +40,7 @@ from contextlib import suppress
 from headrace.transport.local import same_user
 from headrace.transport.tls import Stream, TlsSocket
 
-PROTOCOL = b"headrace" + (9).to_bytes(2, "little")
+PROTOCOL = b"headrace" + (10).to_bytes(2, "little")
 NONCE_BYTES, MAC_BYTES = 16, 32
 GREETING_BYTES = len(PROTOCOL) + NONCE_BYTES + MAC_BYTES  # and the challenge's
 MAX_SIGNED_BYTES = 4096  # of a request or an answer

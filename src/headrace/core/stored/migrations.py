@@ -28,7 +28,7 @@ from headrace.core.bounded_files import read_whole
 from headrace.core.settings.config import Config, HeldOutDraw
 from headrace.core.stored.checksums import seal_json, unseal_json
 
-FORMAT = 8
+FORMAT = 9
 UNMARKED = 5  # the format of a record that does not say
 NAMES_SAVES = 7  # the first in which a close names its saved samples, and those have each of their uses
 COMMON_FOUNDING = 1  # which releases up to format 7 gave to every run that they resumed with none
