@@ -1,11 +1,15 @@
 """A stager that is asked to end hands on what it holds."""
 
+import re
+from contextlib import contextmanager
 from functools import partial
 from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Begin
+from headrace.core.messages import Answer, Assignment, Begin, Inherited, PastBlock
+from headrace.core.stored.records import Phase
+from headrace.stager.past import bequest
 from tests.protocol.script import KEEPERS, Run, story
 
 ROOMY = {"staging": {"reservoir_mb": 50, "held_out_mb": 50}, "waits": {"held_out_share": 0.2}}
@@ -134,3 +138,128 @@ def test_it_ends_at_once_when_everything_does():
 def test_a_lone_stager_waits_for_no_taker():
     with story(homes=(0,), put_samples=200) as run:
         assert end_politely(run, "stager-0") < 2
+
+
+@contextmanager
+def at_rest(**options):
+    """The reservoirs have samples, and nothing is unseen."""
+    with story(**ROOMY | options) as run:
+        run.wait(3)
+        run.pause("rank-0")
+        run.wait(1)
+        run.until("all are used", lambda: not any(shuffler_of(p).held_samples for p in run.site.of("stager")))
+        yield run
+
+
+def shuffler_of(post):
+    return post.program._shuffler
+
+
+def originals(run: Run) -> list:
+    buffers = [shuffler_of(post).buffer for post in run.site.of("stager") if post.alive]
+    blocks = (block for each in buffers for block in each.reservoir.walk() if not block.is_copy)
+    return [(b.span.put, b.span.lo + at) for b in blocks for lo, hi in b.seen for at in range(lo, hi)]
+
+
+def test_a_bequest_is_not_bounded_as_a_joiners_copies_are():
+    with at_rest(homes=(0, 1)) as run, patch("headrace.stager.past.sharing.MOST_BLOCKS", 2):
+        before = remembered(run)
+        end_politely(run, "stager-1")
+        assert before == remembered(run)
+
+
+def test_a_bequest_goes_on_for_as_long_as_it_moves():
+    with at_rest(homes=(0, 1), lost_after_s=1.0) as run, patch.object(bequest, "WINDOW_BLOCKS", 1):
+        before, ready = remembered(run), []
+        run.site.posts["stager-1"].program.leave(lambda: ready.append(True))
+        for _ in range(10):
+            hold = run.hold(Inherited)
+            run.wait(0.3)
+            hold.release()
+            run.next(Inherited)
+        assert not ready
+        run.until("it is ready to end", lambda: ready)
+        run.kill("stager-1")
+        assert before == remembered(run)
+
+
+def test_a_row_with_nothing_unseen_finds_heirs_in_another():
+    with at_rest(homes=(0, 1, 2, 3), group_size=2) as run:
+        before, mates = (
+            remembered(run),
+            run.site.posts["stager-1"].program.view.assignment.samples.demand_weights,
+        )
+        end_politely(run, *(post.name for post in run.site.of("stager") if post.program.view.me in mates))
+        assert before == remembered(run)
+
+
+def test_it_waits_for_a_taker_that_is_starting_again():
+    with story(homes=(0, 1), put_samples=200, **ROOMY) as run:
+        run.wait(3)
+        before = remembered(run)
+        end_politely(run, "stager-0")
+        run.site.world.after(1.5, lambda: run.start("stager-0"))
+        end_politely(run, "stager-1")
+        assert before <= remembered(run)
+        run.start("stager-1")
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+@pytest.mark.parametrize("fault", ["leaves", "is cut off"])
+def test_another_heir_gets_the_rest_and_no_sample_has_two_originals(fault):
+    with at_rest() as run, patch.object(bequest, "WINDOW_BLOCKS", 4):
+        before, own, ready = remembered(run), originals(run), []
+        run.site.posts["stager-1"].program.leave(lambda: ready.append(True))
+        heir = run.next(PastBlock, sender="stager-1").receiver
+        if fault == "leaves":
+            end_politely(run, heir)
+        else:
+            run.break_links(heir)
+        run.until("it is ready to end", lambda: ready)
+        run.kill("stager-1")
+        assert before == remembered(run) and len(after := originals(run)) == len(set(after))
+        assert fault != "leaves" or set(after) == set(own)
+
+
+def test_a_restore_sorts_a_bequest_that_is_under_way():
+    with at_rest(homes=(0, 1), checkpoint_every_s=600.0) as run, patch.object(bequest, "WINDOW_BLOCKS", 1):
+        held_out, ready = remembered(run) - set(originals(run)), []
+        run.site.posts["stager-1"].program.leave(lambda: ready.append(True))
+        run.next(PastBlock)
+        hold = run.hold(PastBlock)
+        run.outvote("trainer-0", "trainer-1")
+        run.until("version 0 is restored", lambda: run.restores == [0])
+        run.next(Assignment, lambda each: each.recovery.restore[0], to="stager-0")
+        hold.release()
+        run.until("it is ready to end", lambda: ready)
+        run.kill("stager-1")
+        assert remembered(run) == held_out
+
+
+def test_what_nobody_takes_is_reported():
+    with at_rest(homes=(0, 1)) as run:
+        count = len(remembered(run))
+        end_politely(run, "stager-0", "stager-1")
+        run.wait(1)
+        told = run.seen(Answer)[-1].message.status["carry_over_errors"]
+        assert sum(int(re.search(r"ended with (\d+) used", each)[1]) for each in told) == count
+
+
+def test_one_that_has_handed_everything_on_is_not_called_lost():
+    with story(**ROOMY) as run:
+        end_politely(run, "stager-1")
+        run.until(
+            "it is out of the layout", lambda: len(run.site.posts["stager-0"].program.view.members) == 2, 10
+        )
+        run.wait(2)
+        assert run.seen(Answer)[-1].message.status["lost_processes"] == 0
+
+
+def test_it_finishes_a_save_that_is_under_way():
+    with story(homes=(0,), **ROOMY) as run:
+        run.wait(2)
+        run.stop()
+        carry_over = run.site.posts["stager-0"].program._carry_over
+        run.until("it begins to save", lambda: carry_over._save, within_s=30)
+        end_politely(run, "stager-0")
+        assert carry_over._files.is_whole and run.pointer.phase is Phase.CLOSED

@@ -23,6 +23,7 @@ from tests.simulator.phases import watch_phases
 from tests.simulator.retraining import retrain_now_and_then
 from tests.simulator.scenario import BUSY, CARRYING, FORGETTING, RETRAINED, Scenario, draw
 from tests.simulator.site import Site
+from tests.simulator.turns import walks_refused
 from tests.simulator.world import Broken, World
 
 NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 20.0, 15.0
@@ -240,7 +241,8 @@ def _undisturbed(world: World) -> Iterator[None]:
     gc.collect()
     gc.disable()
     try:
-        yield
+        with walks_refused():
+            yield
     finally:
         gc.enable()
         logger.handlers, logger.propagate, level = before

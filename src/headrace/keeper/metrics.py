@@ -125,7 +125,7 @@ class MetricsCollector:
                 if entry.puts:
                     self._blocked = max(self._blocked, entry.longest_unexcused)
                     self._raw_block_ms = max(self._raw_block_ms, *[put[-1] for put in entry.puts])
-            elif isinstance(entry, Lost):
+            elif isinstance(entry, Lost) and not commit_log.log_state.has_signed_off(entry.process):
                 self._note_loss(history.current, entry.process)
             elif isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
                 # Resumed, with trainers of its own.

@@ -423,8 +423,7 @@ class Stager(Receiver):
 
     def leave(self, on_ready: Callable[[], None]) -> None:
         """Hands on what it holds. Then `on_ready` is to end the process."""
-        parting = Parting(self.view, self._shuffler, self.trainers, self._carry_over.giver)
-        parting.watch(self._uplink, on_ready)
+        Parting(self.view, self._shuffler, self.trainers, self._carry_over, self._uplink).watch(on_ready)
 
     def end_at_close(self) -> None:
         self._end(expelled=False)

@@ -61,6 +61,7 @@ class View:
         self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
         self.load = LinkLoad()
         self.is_leaving = False  # see farewell.py
+        self.has_had_company = False  # it has been in a layout with another stager
         self.forgotten = ForgottenSteps()
         self.steps_down = 0  # see SumStatus
         self.event_buffer = EventBuffer(me)
@@ -107,6 +108,11 @@ class View:
     @property
     def patience_s(self) -> float:
         return self.assignment.patience_s if self.assignment else 0.1
+
+    @property
+    def restore(self) -> tuple[int, int]:
+        """The latest, as in RecoveryOrders."""
+        return self.assignment.recovery.restore if self.assignment else (0, 0)
 
     @property
     def closing(self) -> bool:
@@ -194,6 +200,9 @@ class View:
         if moved:
             self.layout = layout
             self.members = {member.id: member for member in layout.members()}
+            self.has_had_company |= any(
+                each.node != self.members[self.me].node for each in self.members.values()
+            )
             self.group = next(g for g, group in enumerate(layout.groups) if self.members[self.me] in group)
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.

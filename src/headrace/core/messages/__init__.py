@@ -16,7 +16,7 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
-from headrace.core.messages.past import Bequest, PastBlock, PastSent, WantPast
+from headrace.core.messages.past import Bequest, Inherited, PastBlock, PastSent, WantPast
 from headrace.core.messages.relay import (
     Farewell,
     FeederJoin,
@@ -171,6 +171,7 @@ __all__ = [
     "Heartbeat",
     "HeldOutSamples",
     "Hello",
+    "Inherited",
     "Keep",
     "KeeperView",
     "KeepersReplaced",

@@ -36,9 +36,17 @@ class WantPast(Message):
 
 
 class Bequest(Message):
-    """From a stager that is about to end. Its reservoirs follow, as if they had been asked for."""
+    """From a stager that is about to end. Its reservoirs follow, once `Inherited` has accepted them."""
 
     restore: tuple[int, int]  # as in WantPast
+    needs_trainer: bool = False  # some of its samples are to be served again after a retrain
+
+
+class Inherited(Message):
+    """A receipt for a bequest."""
+
+    blocks: Natural  # that have been taken from this link so far
+    is_last: bool  # no more will be
 
 
 class PastBlock(Cargo):

@@ -138,6 +138,7 @@ class Handovers:
         """For each giver, the consumers to which it should now hand samples."""
         consumers = {s for s, status in statuses.items() if status.uses_samples and s not in laggards}
         givers = {s for s, status in statuses.items() if status.samples.unseen and s not in consumers}
+        givers |= {s for s, status in statuses.items() if status.samples.is_leaving}  # it needs heirs too
         hungry = {s for s in consumers if statuses[s].samples.fill < HUNGRY_FILL}
         waits_s = {s: wait_s for s, wait_s in stocks.waits_s.items() if s in consumers}
         ahead = {s for s, wait_s in waits_s.items() if wait_s > stocks.level_s}

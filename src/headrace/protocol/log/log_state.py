@@ -440,6 +440,9 @@ class LogState(Struct):
                     self.is_training_on_cut, self.trained_on = False, []
                     self.training_on_updates, self.training_on_s, self.left_with = 0, 0.0, -1
 
+    def has_signed_off(self, process: int) -> bool:
+        return process in self.accounts and self.accounts[process].signed_off
+
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
         members = {member.id for member in self.layout.members()}

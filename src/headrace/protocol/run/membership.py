@@ -559,7 +559,9 @@ class Membership:
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
         member = self._members.pop(stager)
-        effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {member.name} is lost")]
+        has_left = self._commit_log.log_state.has_signed_off(stager)
+        level, what = (logging.INFO, "has left") if has_left else (logging.WARNING, "is lost")
+        effects: list[MembershipEffect] = [Notice(level, f"Stager {member.name} {what}")]
         if (seen := self.seen.get(stager)) and seen.may_have_trainers and not seen.is_blank:
             effects.append(NoteLostNode(member.node))
         return [*effects, Append(Lost(stager))]

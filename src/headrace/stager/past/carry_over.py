@@ -11,6 +11,7 @@ import logging
 
 from headrace.core.stored.eras import Past, Recollection, Use
 from headrace.core.stored.records import Phase
+from headrace.stager.past.bequest import Testator
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.past.files import DiskTask, InThread, SampleFiles, Script
 from headrace.stager.past.heir import uses_of
@@ -38,7 +39,7 @@ class CarryOver:
         in_thread: InThread,
     ) -> None:
         self._view, self._reservoirs, self._undone, self._in_thread = view, reservoirs, undone, in_thread
-        self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self._complain), folder
+        self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self.complain), folder
         self._asker = Asker(view, reservoirs, self._files.outdated)
         self.giver = Giver(view, reservoirs, undone, self._files.outdated)
         self._past: Past | None = None
@@ -56,6 +57,12 @@ class CarryOver:
         if self._load is None:  # the leader names the saves until it has heard from every stager
             return self._past is not None and self._past.job > 0 and not self._view.closing
         return not self._load.is_over
+
+    @property
+    def is_saving(self) -> bool:
+        """Or about to, and its time for that is not up."""
+        is_under_way = not (self.may_sign_off or (self._save and self._save.is_over))
+        return is_under_way and self._closing is not None and self._view.host.now() < sum(self._closing)
 
     @property
     def is_tidying(self) -> bool:
@@ -85,7 +92,7 @@ class CarryOver:
     def tick(self, has_trainers: bool) -> None:
         view = self._view
         self._note_freeze()
-        self.giver.tick()
+        self.giver.tick(has_trainers)
         self._files.outdated.tick(view.clock())
         if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
             self._give_up(self._load, "load")
@@ -123,6 +130,9 @@ class CarryOver:
             self.may_sign_off = True
             self._tell(past)
 
+    def bequeath(self) -> Testator:
+        return Testator(self._view, self._reservoirs, self._undone)
+
     def tidy(self) -> None:
         """Call it once the run has closed."""
         view = self._view
@@ -146,7 +156,7 @@ class CarryOver:
     def _give_up(self, task: DiskTask, verb: str) -> None:
         if not task.is_over:
             task.is_over = True
-            self._complain(
+            self.complain(
                 f"There was no time to {verb} the samples in {self._folder.path}: see to that disk."
             )
 
@@ -170,6 +180,6 @@ class CarryOver:
         if recollection != self._told:
             self._view.event_buffer.recollection = self._told = recollection
 
-    def _complain(self, sentence: str) -> None:
+    def complain(self, sentence: str) -> None:
         log.warning("%s", sentence)
         self._view.event_buffer.troubles.append(sentence[-LONGEST_TROUBLE:])

@@ -96,6 +96,7 @@ class FairDraw:
         self._sources: list[tuple[Reservoir, Stratum, Sieve]] = []
         self._chosen: list[tuple[NDArray[np.intp], Floats]] = []  # of each of those: places, and worths
         self.stands_for: StandsFor = {}, {}
+        self.samples = 0  # that it is drawn from
         for use, reservoir in zip(Use, reservoirs, strict=True):
             places = [at for at, era in enumerate(reservoir.eras) if era.number in eras[use]]
             self.stands_for[use].update(
@@ -136,6 +137,7 @@ class FairDraw:
         """Thins most the eras of which most is left, so that all come as near as they can to one share."""
         if not lots:
             return
+        self.samples += sum(lot.samples for lot in lots)
         sizes, left = np.array([(lot.nbytes, lot.samples / lot.due) for lot in lots]).T
         nbytes = min(nbytes, 2 * float(sizes.sum()))  # it may be infinite
         shares = np.minimum(1, threshold_for(nbytes, sizes, left) / left).tolist()

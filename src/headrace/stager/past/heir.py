@@ -2,7 +2,8 @@
 
 from itertools import chain
 
-from headrace.core.columns import Columns
+from headrace.core.columns import Bytes, Columns
+from headrace.core.messages import Message, PastBlock
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.samples import SampleSet, Span
 from headrace.core.stored.eras import Use, place_of
@@ -59,6 +60,17 @@ class Heir:
         for use in uses_of(view):
             eras = reservoirs[use].eras if undone else reservoirs[use].thin_eras()
             self.eras[use].extend(era.number for era in eras)
+
+    def take_message(self, message: Message, payload: Bytes) -> bool:
+        """False if it is not a sound block."""
+        if not isinstance(message, PastBlock):
+            return False
+        try:
+            columns = Columns(message.schema, len(message.label.span), payload)
+        except ValueError:
+            return False
+        self.take(message.label, columns, message.is_original, message.is_carried)
+        return True
 
     def take(
         self, label: Label, columns: Columns, is_original: bool = False, was_carried: bool = False

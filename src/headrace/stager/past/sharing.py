@@ -3,55 +3,34 @@
 It asks one at a time, in random order, and each sends at a pace that leaves room for rounds. Nothing waits
 for it, and no fate depends on it: these samples have been used or held out already.
 
-A stager that is about to end sends all that it has, unasked, as a *bequest*. Each piece goes to one heir,
-whose block is then no copy unless the giver's was, so a retrain still finds it. What a retrain has undone
-goes too, and its heir serves it again.
+The same links bring the bequest of a stager that is about to end: see bequest.py.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from heapq import nlargest
-from math import inf
+from functools import partial
+from itertools import chain
 
-from headrace.core.columns import Bytes, Columns, checksum
+from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast, demand_weight
+from headrace.core.messages import Bequest, Message, PastBlock, PastSent, WantPast
+from headrace.core.messages.past import StandsFor
 from headrace.core.settings.config import MB
-from headrace.core.stored.eras import Use
 from headrace.core.transfer.files import SILENCE_S, Standstill
-from headrace.stager.past.choices import Excerpt, FairDraw, Reservoirs
-from headrace.stager.past.files import bytes_in, one_turn
+from headrace.stager.past.bequest import Legatee
+from headrace.stager.past.choices import FairDraw, Reservoirs
+from headrace.stager.past.files import TURN_BLOCKS, TURN_BYTES, bytes_in, one_turn
 from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
+from headrace.storage.sample_files import Piece
 
 GIVERS = 4  # each fills this part of the asker's room
 MOST_BYTES, MOST_BLOCKS = 256 * MB, 16384  # from one giver, for each use
 MOST_ASKERS = 2  # that one stager serves at a time
 PAUSES_S = (1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 600.0)  # after each time that all have been asked in vain
-
-
-def _restore(view: View) -> tuple[int, int]:
-    return view.assignment.recovery.restore if view.assignment else (0, 0)
-
-
-def _is_stale(view: View, restore: tuple[int, int]) -> bool:
-    """After a restore, what is on its way may have been rolled back."""
-    return restore != _restore(view) or view.closing
-
-
-def _take(heir: Heir, message: Message, payload: Bytes) -> bool:
-    """False if it is not a sound block."""
-    if not isinstance(message, PastBlock):
-        return False
-    try:
-        columns = Columns(message.schema, len(message.label.span), payload)
-    except ValueError:
-        return False
-    heir.take(message.label, columns, message.is_original, message.is_carried)
-    return True
 
 
 def _most_bytes(reservoir: Reservoir) -> float:
@@ -95,15 +74,16 @@ class Asker(Receiver):
             self._heir, self._ask_at = None, view.clock() + PAUSES_S[min(self._rounds, len(PAUSES_S) - 1)]
             self._rounds += 1
             return
-        link, self._restore = view.dial(self._unasked.pop(), "past", self), _restore(view)
+        link, self._restore = view.dial(self._unasked.pop(), "past", self), view.restore
         used, held_out = (each.capacity / min(GIVERS, len(view.members) - 1) for each in self._reservoirs)
         link.send(WantPast(heir.eras, (used, held_out), self._restore))
         self._link = link, Standstill(link, view.clock, SILENCE_S)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        if self._heir is None or _is_stale(self._view, self._restore):
+        # After a restore, what is on its way may have been rolled back.
+        if self._heir is None or self._restore != self._view.restore or self._view.closing:
             return self.on_down(link)
-        if _take(self._heir, message, payload):
+        if self._heir.take_message(message, payload):
             return
         if isinstance(message, PastSent):
             self._heir.credit(message.stands_for)
@@ -117,22 +97,10 @@ class Asker(Receiver):
 
 @dataclass(slots=True)
 class Gift:
-    draw: FairDraw
-    excerpts: Iterator[Excerpt]
+    pieces: Iterator[list[Piece]]  # by block
+    stands_for: StandsFor
     restore: tuple[int, int]
     standstill: Standstill
-    is_bequest: bool = False
-
-
-class Legatee(Receiver):
-    """Takes a bequest, and hangs up at its end."""
-
-    def __init__(self, view: View, heir: Heir, restore: tuple[int, int]) -> None:
-        self._view, self._heir, self._restore = view, heir, restore
-
-    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        if _is_stale(self._view, self._restore) or not _take(self._heir, message, payload):
-            link.close()
 
 
 class Giver(Receiver):
@@ -143,39 +111,17 @@ class Giver(Receiver):
     ) -> None:
         self._view, self._reservoirs, self._undone, self._outdated = view, reservoirs, undone, outdated
         self._gifts: dict[Link, Gift] = {}
-        self._heirs: set[Link] = set()  # that have yet to hang up
-
-    @property
-    def has_heirs(self) -> bool:
-        return bool(self._heirs)
-
-    def bequeath(self, takers: list[int]) -> None:
-        """To those of these that use most samples. Each takes the next pieces when its link is free."""
-        view = self._view
-        assert view.assignment is not None
-        weights = view.assignment.samples.demand_weights
-        if self._undone.samples:  # an heir with no trainer would never serve them
-            takers = [each for each in takers if weights.get(each, 0.0) > demand_weight(0, 1)] or takers
-        heirs = nlargest(GIVERS, takers, lambda taker: weights.get(taker, 0.0))
-        eras = [era.number for era in self._reservoirs[0].eras]
-        draw = FairDraw(self._reservoirs, (eras, eras), (inf, inf), view.host.random, self._undone)
-        excerpts = draw.excerpts()
-        for heir in heirs:
-            self._heirs.add(link := view.dial(heir, "past", self))
-            link.send(Bequest(_restore(view)))
-            self._gifts[link] = Gift(
-                draw, excerpts, _restore(view), Standstill(link, view.clock, SILENCE_S), True
-            )
+        self._legatees: list[Legatee] = []
+        self._has_trainers = False
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         view = self._view
         if isinstance(message, Bequest):
             heir = Heir(view, self._reservoirs, self._outdated, self._undone, is_bequest=True)
-            link.receiver = Legatee(view, heir, message.restore)
-            return
+            return self._legatees.append(Legatee(view, link, heir, partial(self._may_inherit, message)))
         if not isinstance(message, WantPast) or len(self._gifts) >= MOST_ASKERS:
             return self.on_down(link)
-        if message.restore != _restore(view):  # one of the two still has samples that were rolled back
+        if message.restore != view.restore:  # one of the two still has samples that were rolled back
             return self.on_down(link)
         if any(each.is_refilling or each.sweeps for each in self._reservoirs):  # its draw would be small
             return self.on_down(link)
@@ -184,31 +130,37 @@ class Giver(Receiver):
             for asked, each in zip(message.nbytes, self._reservoirs, strict=True)
         ]
         draw = FairDraw(self._reservoirs, message.eras, nbytes, view.host.random)
-        self._gifts[link] = Gift(
-            draw, draw.excerpts(), message.restore, Standstill(link, view.clock, SILENCE_S)
-        )
+        standstill = Standstill(link, view.clock, SILENCE_S)
+        self._gifts[link] = Gift(draw.pieces(), draw.stands_for, message.restore, standstill)
         self._send(link, self._gifts[link])
+
+    def _may_inherit(self, bequest: Bequest) -> bool:
+        """A giver that has yet to hear of a restore still has samples that were rolled back."""
+        view = self._view
+        if view.assignment is None or view.is_leaving or view.closing:
+            return False
+        is_in_step = bequest.restore == view.restore or bequest.restore[0] > view.restore[0]
+        return is_in_step and (self._has_trainers or not bequest.needs_trainer)
 
     def on_down(self, link: Link) -> None:
         link.close()
         self._gifts.pop(link, None)
-        self._heirs.discard(link)
 
-    def tick(self) -> None:
+    def tick(self, has_trainers: bool) -> None:
+        self._has_trainers = has_trainers
+        self._legatees = [each for each in self._legatees if not each.is_over]
+        for legatee in self._legatees:
+            legatee.answer()
         for link, gift in list(self._gifts.items()):
-            if gift.restore != _restore(self._view) or (gift.standstill.too_long() and link.backlog):
+            if gift.restore != self._view.restore or (gift.standstill.too_long() and link.backlog):
                 self.on_down(link)
             elif not link.backlog:
                 self._send(link, gift)
 
     def _send(self, link: Link, gift: Gift) -> None:
-        cuts = ((each, gift.draw.cut(each)) for each in gift.excerpts)
-        turn = one_turn(cuts, lambda cut: bytes_in(cut[1]))
-        for (block, use, *_), pieces in turn:
-            is_own = gift.is_bequest and use is Use.REPLAY and not block.is_copy
-            flags = is_own and not block.is_carried, is_own and block.is_carried
-            for label, schema, parts in pieces:
-                link.send(PastBlock(checksum(*parts), label, schema, *flags), *parts)
-        if not turn:
-            link.send(PastSent(gift.draw.stands_for))  # the asker hangs up
+        turn = one_turn(gift.pieces, bytes_in)
+        for label, schema, parts in chain.from_iterable(turn):
+            link.send(PastBlock(checksum(*parts), label, schema), *parts)
+        if len(turn) < TURN_BLOCKS and sum(map(bytes_in, turn)) < TURN_BYTES:
+            link.send(PastSent(gift.stands_for))  # the asker hangs up
             del self._gifts[link]

@@ -48,6 +48,7 @@ REDIAL_S = 0.2
 STALLED_S = 0.5  # an outlet that has had no answer for so long holds up no feeder
 SHOW_PROGRESS_S = 5.0
 BETWEEN_TURNS_S = 0.002
+BETWEEN_RESERVOIR_TURNS_S = 0.0  # most are far shorter than that, and there may be thousands
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
@@ -393,7 +394,7 @@ class Shuffler:
         chores = self.buffer.reservoir.chores, self.eval_buffer.reservoir.chores
         if any(chores) and not self._turn_due:
             self._turn_due = True
-            self._view.host.after(0, work)
+            self._view.host.after(BETWEEN_RESERVOIR_TURNS_S, work)
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""

@@ -1,0 +1,1 @@
+"""A stager at full size: see main.py."""
