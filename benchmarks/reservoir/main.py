@@ -1,9 +1,9 @@
 """A real stager with a million blocks goes through a retrain, a forget, a joiner, SIGTERM and a close.
 
-`lost` counts the staged samples, less the forgotten step's, that are in no file of the save, and those that the
-ledger does not call used at the end. `longest_turn_ms` is the longest call on any stager's event loop, garbage
-collections included, and `longest_late_ms` the longest that a timer waited for that loop. `phases` has both
-for each part, and the most processor time of a turn. It takes about 15 minutes and 8 GB.
+`lost` counts the samples, less the forgotten step's, that are in no file of the save, and those that the
+ledger does not call used at the end. `longest_turn_ms` is the longest call on any stager's event loop,
+garbage collections included, and `longest_late_ms` the longest that a timer waited for that loop. `phases`
+has both for each part, and the most processor time of a turn. It takes about 10 minutes and 8 GB.
 """
 
 import argparse

@@ -42,10 +42,11 @@ def trainer(_: Path) -> None:
     import torch
 
     model = torch.nn.Linear(4, 1)
-    with headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01)) as trainer:
-        for batch in trainer.batches(BATCH):
-            (loss := model(batch["x"]).square().mean()).backward()
-            trainer.step(loss)
+    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01))
+    for batch in trainer.batches(BATCH):
+        (loss := model(batch["x"]).square().mean()).backward()
+        trainer.step(loss)
+    trainer.close()
 
 
 def feeder(_: Path, *argv: str) -> None:

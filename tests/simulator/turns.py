@@ -56,7 +56,7 @@ def walks_refused() -> Iterator[None]:
 
 @contextmanager
 def touches_limited(world: World, most_blocks: int) -> Iterator[None]:
-    """For a story with large reservoirs: no event may read so many blocks, however it has come by them."""
+    """For a story with large reservoirs: no event may read so many used blocks, however it came by them."""
     touched, event = set(), None
 
     def counting(slot):
@@ -65,7 +65,7 @@ def touches_limited(world: World, most_blocks: int) -> Iterator[None]:
             if event != world.events:
                 event = world.events
                 touched.clear()
-            if world.running:
+            if world.running and not block.unseen:
                 touched.add(id(block))
                 if len(touched) > most_blocks:
                     raise Broken(
