@@ -50,6 +50,12 @@ def late(_):
 
 
 @tiny
+def reservoir(directory):
+    result = main("reservoir", f"--blocks 6000 --under {directory}")
+    assert (result["blocks"], result["lost"]) == (6000, 0) and len(result["phases"]) == 6
+
+
+@tiny
 def allreduce(_):
     result = main("allreduce", "--crowded --mb 1 --trainers 2 --rounds 4 --dtype float32")
     assert result["failures"] == [] and result["gloo_ratio_1mb"] > 0
