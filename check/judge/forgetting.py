@@ -9,15 +9,15 @@ from check.records import Event
 ON_RECORD_S = 5  # within which the ledger has what was trained on
 
 
-def names(ev: Evidence, order: Event, key: Sample) -> bool:
-    """Whether the sample has a state of one of its steps, in whichever attempt."""
+def names(ev: Evidence, order: Event, key: Sample, beyond: int = -1) -> bool:
+    """Whether the sample has a state of one of its steps, beyond that one, in whichever attempt."""
     steps = [key[2], *(target_steps(key[2], ev.mix["targets"]) if key[3] in PAIRED else ())]
     is_members = order["member"] is None or key[0] // 2 == order["member"]
-    return is_members and any(order["first"] <= step <= order["last"] for step in steps)
+    return is_members and any(max(order["first"], beyond + 1) <= step <= order["last"] for step in steps)
 
 
-def lives_at_stake(ev: Evidence, order: Event) -> set[Sample]:
-    """Those that had begun by the command's end and by its last step, less each repeat that it must spare."""
+def lives_at_stake(ev: Evidence, order: Event) -> dict[Sample, int]:
+    """Those that had begun by the command's end and by its last step, each with the last step to spare."""
     answers = (e["t"] for e in ev.events["kept"] + ev.events["wrong"] if e["promise"] == "Q20")
     ended_at = min((t for t in answers if t > order["t"]), default=NEVER)
     puts = [put for put in ev.events["putting"] if put["t"] < ended_at]
@@ -30,14 +30,15 @@ def lives_at_stake(ev: Evidence, order: Event) -> set[Sample]:
     latest = {ev.rank_of[put["by"]]: put["salt"] for put in puts}
     last_lives = {life_of[salt] for salt in life_of.keys() & latest.values()}
     repeats = {
-        life
+        life: max(trained[earlier])
         for life in last_lives & trained.keys()
-        for earlier in trained.keys() - {life}
+        for earlier in sorted(trained.keys() - {life}, key=lambda each: max(trained[each]))
         if earlier[0] == life[0]
         and min(trained[earlier]) <= order["last"]
         and max(trained[earlier]) >= max(order["first"], min(trained[life]))
     }
-    return {life_of[salt] for salt in life_of.keys() & begun} - (set() if order["current"] else repeats)
+    lives = {life_of[salt] for salt in life_of.keys() & begun}
+    return {life: -1 if order["current"] else repeats.get(life, -1) for life in lives}
 
 
 def judge(ev: Evidence) -> None:

@@ -103,7 +103,7 @@ class Causes:
         return {last[life] for life in last.keys() - finished}
 
     @cached_property
-    def forgets(self) -> list[tuple[Event, set[Sample]]]:
+    def forgets(self) -> list[tuple[Event, dict[Sample, int]]]:
         return [(order, lives_at_stake(self.ev, order)) for order in self.ev.events["forgetting"]]
 
     @cached_property
@@ -220,7 +220,8 @@ class Causes:
                 return put["by"] in self.left_in_full_memory
             case "forgotten":
                 return any(
-                    names(self.ev, order, key) and (key[:2] in lives or not put)
+                    names(self.ev, order, key, lives.get(key[:2], -1) if put else -1)
+                    and (key[:2] in lives or not put)
                     for order, lives in self.forgets
                 )
             case "fatal":

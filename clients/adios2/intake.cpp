@@ -465,13 +465,14 @@ void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box>
 void Intake::join_domain(std::vector<Box> &boxes) {
     if (!parts++) {
         attempts++;
-        own_rewinds += latest_step <= std::exchange(attempted_step, latest_step);
+        earlier_history = history;
+        hr_note_put(&history, latest_step, HEADRACE_NO_PART);
     }
     if (!boxes.empty()) boxes[0].is_first = !std::exchange(has_first_box, true);
 }
 
-std::optional<int64_t> Intake::missed_rewinds() const {
-    return attempts > 1 ? std::optional(own_rewinds) : std::nullopt;
+std::optional<History> Intake::missed_history() const {
+    return attempts > 1 ? std::optional(earlier_history) : std::nullopt;
 }
 
 // Returns the shape that a mesh's components have in common, if they have one.

@@ -56,8 +56,8 @@ class Intake {
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;
 
-    // For a kind with a domain, if the rank's first box comes after its first step: the rewinds until then.
-    std::optional<int64_t> missed_rewinds() const;
+    // For a kind with a domain, if the rank's first box comes after its first step: its history until then.
+    std::optional<History> missed_history() const;
 
   private:
     void begin_step();
@@ -73,7 +73,8 @@ class Intake {
     int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
     Numbers tile, domain;
     // Of a kind with a domain, as the C client counts them once there has been a box:
-    int64_t attempts = 0, own_rewinds = 0, attempted_step = -1;
+    int64_t attempts = 0;
+    History history = {}, earlier_history = {}; // with the present attempt, and without
     // Of the present attempt at the latest step:
     std::map<std::string, bool> ios; // those that have ended a frame, and whether with a Put of the kind
     int64_t parts = 0;               // the frames that had such a Put, if the kind is paired

@@ -215,8 +215,8 @@ void Process::put(const Frame &frame, int64_t step) {
             if (!is_new) return check(hr_revise_attributes(out, kind.name.c_str(), declaration.attributes));
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
-            if (auto rewinds = intakes[kind.name].missed_rewinds())
-                check(hr_note_missed_steps(out, kind.name.c_str(), *rewinds));
+            if (auto history = intakes[kind.name].missed_history())
+                check(hr_note_missed_steps(out, kind.name.c_str(), *history));
         });
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;

@@ -5,8 +5,9 @@ find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)  # 0.8 or later; only the header
 # The ADIOS2 plugin is linked from these objects too.
 add_library(headrace_objects OBJECT
   src/answers.c src/boxes.c src/budget.c src/chains.c src/copy.c src/domain.c src/draws.c src/errands.c src/extents.c
-  src/fields.c src/handover.c src/kinds.c src/memory.c src/producer.c src/rank.c src/samples.c src/settings.c
-  src/spanning.c src/status.c src/stopwatch.c src/text.c src/toml.c src/uncut.c src/unread.c src/weights.c src/whole.c src/writer.c)
+  src/fields.c src/handover.c src/histories.c src/kinds.c src/lost_calls.c src/memory.c src/producer.c src/rank.c
+  src/samples.c src/settings.c src/spanning.c src/status.c src/stopwatch.c src/text.c src/toml.c src/uncut.c src/unread.c
+  src/weights.c src/whole.c src/writer.c)
 set_target_properties(headrace_objects PROPERTIES C_STANDARD 11 C_VISIBILITY_PRESET hidden POSITION_INDEPENDENT_CODE ON)
 target_include_directories(headrace_objects PUBLIC include)
 target_include_directories(headrace_objects SYSTEM PRIVATE ${XXHASH_INCLUDE_DIR})

@@ -118,6 +118,9 @@ class NativeProducer:
             )
         self._check(self.library.headrace_declare(self.handle, text(kind), c.byref(declared)))
 
+    def forget(self, first, last):
+        self._check(self.library.headrace_forget(self.handle, c.c_int64(first), c.c_int64(last)))
+
     def wants(self, step, kind=None):
         answer = c.c_bool()
         self._check(self.library.headrace_wants(self.handle, c.c_int64(step), text(kind), c.byref(answer)))

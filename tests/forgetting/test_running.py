@@ -1,6 +1,7 @@
 """Forgetting on a running system: from three languages, on a closed run, and across starts and jobs."""
 
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,8 @@ from pathlib import Path
 import pytest
 
 import headrace
+from headrace.core.settings.run import Run
+from headrace.launch.calls_of_first import CallsOfFirst
 from tests.clients.build import installed, need, run
 from tests.docs.pages import Page, shell
 from tests.system.rig import ENV, PATIENCE_S, until
@@ -110,6 +113,26 @@ def test_a_call_that_one_rank_lacks_is_reported_until_the_command_is_given(tmp_p
         assert "forget RUN_DIR --steps 5-9" in " ".join(said.stdout.split())
     headrace.forget(directory, 5, 9)
     assert headrace.status(directory)["unsure_forgets"] == []
+
+
+def test_a_call_that_no_feeder_took_holds_for_readers_for_an_attached_run_and_in_the_next_job(tmp_path):
+    directory, other = tmp_path / "run", tmp_path / "other"
+    job(tmp_path, "put(0, 20, 14); out.close()", ([], 1))
+    shutil.copytree(directory, other)
+    call = (
+        "import sys, headrace; out = headrace.Producer(sys.argv[1], node='gone'); out.forget(14, sys.maxsize)"
+    )
+    subprocess.run([sys.executable, "-c", call, directory], env=ENV | {"HEADRACE_START": "2"}, check=True)
+    assert {each["@id"].step for each in headrace.SavedSamples(directory)} == set(range(10))
+    assert len({each["@id"].step for each in headrace.SavedSamples(other)}) == 16
+    CallsOfFirst(Run.open(other), Run.open(directory)).take_over(PATIENCE_S)
+    assert {each["@id"].step for each in headrace.SavedSamples(other)} == set(range(10))
+
+    seen = job(tmp_path, "put(0, 5, 99); out.close()", ([[14, sys.maxsize]], 2))
+    assert seen == {(0, step, False) for step in range(10)}
+    for note in (directory / "logs").glob("*.forgets"):
+        note.unlink()
+    assert headrace.status(directory)["forgotten_steps"] == [[14, sys.maxsize]]
 
 
 def test_the_guide(tmp_path):

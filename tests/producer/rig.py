@@ -39,6 +39,7 @@ class Keeper(Receiver):
         self.host, self.children = host, Children(host, 16, self._on_reports)
         self.assignment = FeederAssignment(1, [], every_s, Phase.RUNNING, 1.0, None, [], 8, [], {})
         self.rows, self.counts, self.reports, self.last_batch = [], Counter(), {}, {}
+        self.calls = []  # of `forget`
         self.confirming, self.sightings, self.rows_by_writer = True, [], defaultdict(list)
         self.address = host.listen("127.0.0.1:0", self, limit=64)
         self._heartbeat()
@@ -65,6 +66,7 @@ class Keeper(Receiver):
                     self.rows += (rows := unpack_rows(batch.rows))
                     self.rows_by_writer[batch.writer] += rows
                     self.sightings += batch.sightings
+                    self.calls += batch.lives.recanted if batch.lives else []
                     self.counts.update(batch.counts)
 
     def _broadcast(self):

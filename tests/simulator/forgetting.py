@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from random import Random
 
-from headrace.client.forget import lives_to_forget
+from headrace.client.forget_orders import Life, plan_to_forget
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message
@@ -19,7 +19,7 @@ ASK_EVERY_S = 0.2
 @dataclass(eq=False)
 class Wish:
     steps: dict[tuple[int, int], range]  # by rank and incarnation
-    order: Forgetting | None  # the user's; a rank's own goes through its ring
+    orders: list[Forgetting]  # the user's; a rank's own go through its ring
     has_left_ring: Callable[[], bool] = lambda: True
     done_at: int | None = None  # the latest version when a leader said so
 
@@ -51,9 +51,22 @@ class Forgetter(Receiver):
             began, _ = attempts.get((put.rank, put.incarnation), (put.step, 0))
             if began <= last:
                 attempts[put.rank, put.incarnation] = began, put.step
-        lives, _ = lives_to_forget(attempts, first, current=self._random.random() < 0.3)
-        named = {(rank, each): range(first, last + 1) for rank, lo, hi in lives for each in range(lo, hi + 1)}
-        self._wishes.append(Wish(named, Forgetting.of(first, last, lives)))
+        lives = [Life(*key, *steps, self._truth.attempts[key[1]]) for key, steps in attempts.items()]
+        plan = plan_to_forget(lives, first, last, current=self._random.random() < 0.3)
+        named = dict.fromkeys(attempts, range(first, last + 1))
+        spared = [
+            life for life in {life.rank: life for life in lives}.values() if life.rank in plan.spared_ranks
+        ]
+        reach = max(
+            (life.reached for life in lives if life is not self._last_of(life.rank, lives)), default=-1
+        )
+        for life in spared:
+            named[life[:2]] = range(reach + 1, 1 + min(last, max(each.reached for each in spared)))
+        self._wishes.append(Wish(named, plan.orders))
+
+    @staticmethod
+    def _last_of(rank: int, lives: list[Life]) -> Life:
+        return next(life for life in reversed(lives) if life.rank == rank)
 
     def _call(self, first: int, last: int) -> None:
         for post in self._site.of("rank"):
@@ -74,7 +87,7 @@ class Forgetter(Receiver):
             ) -> bool:
                 return not waits and all(entry.serial != serial for entry in writer._live)
 
-            self._wishes.append(Wish(named, None, has_left_ring))
+            self._wishes.append(Wish(named, [], has_left_ring))
 
     def _ask(self) -> None:
         site = self._site
@@ -84,7 +97,7 @@ class Forgetter(Receiver):
         due = [wish for wish in self._wishes if wish.done_at is None and wish.has_left_ring()]
         for address in site.scenario.config.run.keepers if due else ():
             link = site.client._process.dial(address, self)
-            link.send(Ask(forget=tuple(wish.order for wish in due if wish.order)))
+            link.send(Ask(forget=tuple(order for wish in due for order in wish.orders)))
             self._asked[link] = due
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -92,7 +105,7 @@ class Forgetter(Receiver):
         for wish in self._asked[link] if is_open and not message.status["is_forgetting"] else ():
             if wish.done_at is None:
                 wish.done_at = decision.version if (decision := self._truth.pointer.decision) else 0
-                self._truth.counts["commands" if wish.order else "calls"] += 1
+                self._truth.counts["commands" if wish.orders else "calls"] += 1
         self.on_down(link)
 
     def on_down(self, link: Link) -> None:

@@ -13,7 +13,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank, Receipt
-from headrace.ring.layout import CLOSED_NS, OPENED_NS, Geometry
+from headrace.ring.layout import CLOSED_NS, OPENED_NS, Geometry, attempt_of
 from headrace.ring.reader import RingReader
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Put, Truth
@@ -60,6 +60,7 @@ class RankLoop:
             scenario.config, rank, self._ring, geometry, Stopwatch(self._read_clock), process.random
         )
         self._rank.writer.note_time(OPENED_NS, process.now())
+        self._rank.writer.note_start(0, process.wall())
         self._numbers = np.random.default_rng(process.random.getrandbits(32))
         self._feeder: tuple[Process, Feeder] | None = None
         self._sources: dict[Feeder, RingSource] = {}
@@ -126,6 +127,7 @@ class RankLoop:
         phase = self._truth.pointer.phase
         if put_id.incarnation != self._incarnation:
             self._truth.ended_in[self._incarnation], self._incarnation = phase, put_id.incarnation
+        self._truth.attempts[put_id.incarnation] = attempt_of(self._rank.writer._header, put_id.incarnation)
         self._truth.puts[put_id] = put = Put(receipt, self._process.now(), phase, self._stranded, columns)
         self._unstaged.append(put)
         self._ring_bell()

@@ -85,7 +85,7 @@ class SpanningLoop(MeshLoop):
     def __init__(self, story: SpanningStory, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._story, self._turn = story, story.first_turn if story.is_calm else story.furthest
-        self._rank.writer.note_start(1)
+        self._rank.writer.note_start(1, self._process.wall())
         self._rank.declare(KIND, declare(**story.case.declared))
 
     def _advance(self) -> None:

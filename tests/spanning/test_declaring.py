@@ -5,10 +5,11 @@ import struct
 import numpy as np
 import pytest
 
+from headrace.core.columns import without_meaning
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import Config, DropSettings
 from headrace.ring import anchors
-from headrace.ring.declaration import declare
+from headrace.ring.declaration import declare, read_recipe
 from headrace.ring.layout import NO_SLOT, PutEntry
 from headrace.ring.reader import RingReader
 from tests.spanning.cases import KIND, PAIR, tiles, whole
@@ -108,3 +109,13 @@ def test_the_entries_are_as_specified():
         assert (len(data) > 16) == bool(begun & {step, step - 1})
         forms.add(len(data) > 16)
     assert forms == {False, True}
+
+
+def test_samples_of_another_resolution_mean_something_else():
+    def schema(**cut):
+        rank = Nodes(1).rank(0, 0, domain=(16, 16), **cut)
+        rank.put(0, KIND, {"origin": (0, 0), "u": np.ones((16, 16), "f4")})
+        return read_recipe(rank.kinds.known[KIND].schema).schema
+
+    fine, coarse = schema(tile=(4, 4)), schema(tile=(8, 8), coarsen=2)
+    assert fine != coarse and without_meaning(fine) == without_meaning(coarse)

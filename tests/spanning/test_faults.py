@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace as replace_in
 
+from headrace.core.attempts import Attempt
 from headrace.core.census import misfit
 from headrace.core.messages import LentPieces, WantMorePieces, WantPieces
 from headrace.core.settings.config import Config, SimulationSettings, TrainingSettings
@@ -307,12 +308,12 @@ def test_an_attached_run_with_a_lower_keep_rate_takes_a_part_of_the_same_samples
 def test_a_run_that_is_attached_late_learns_of_the_start_so_that_a_later_one_can_forget_it():
     play, attached = Play(Case(whole(8), (1,), ranks=1, nodes=1)), Nodes(1)
     play.steps(range(3))
-    (first,), (other,), (rank,) = play.nodes.feeders, attached.feeders, play.ranks
+    (first,), (other,) = play.nodes.feeders, attached.feeders
     other.attach(first.rings[0], RingClaims(first.sources[0].reader).join(7))
     play.steps(range(3, 6))
     other.sources[0].steer(1.0, False)
     other.sources[0].read()
-    assert other.event_buffer.lives.starts == [(0, rank.incarnation, 1)]
+    assert other.event_buffer.lives.openings == [(0, Attempt(1))]
 
 
 def test_a_feeder_that_must_give_up_a_ring_frees_all_of_it_and_its_borrowers_are_told():

@@ -2,6 +2,7 @@
  * put them, and the time that takes must count towards the step's deadline. */
 #pragma once
 #include "headrace.h"
+#include "histories.h"
 
 typedef struct {
     double spent_s, excused_s; /* see stopwatch.h */
@@ -21,7 +22,7 @@ headrace_status hr_revise_attributes(headrace *out, const char *kind, const char
 
 /* Before the first put of a kind with a domain, if other ranks have put it at earlier steps: this rank could not,
  * since only a box shows the fields. It then copies all steps that their windows may await. */
-headrace_status hr_note_missed_steps(headrace *out, const char *kind, int64_t rewinds);
+headrace_status hr_note_missed_steps(headrace *out, const char *kind, History missed);
 
 /* Further values of a ring's `closed`: see ring/layout.py. */
 #define HR_UNKNOWN ((headrace_ending)3)

@@ -9,6 +9,7 @@
 #include <unwind.h>
 
 #include "boxes.h"
+#include "lost_calls.h"
 #include "memory.h"
 #include "rank.h"
 #include "status.h"
@@ -117,12 +118,17 @@ static void show_gauge(headrace *out) {
     if (out->rank.share.counts_ranks && !out->refusal) hr_show_gauge(&out->handover, &out->rank.settings);
 }
 
+static void note_calls(headrace *out) {
+    if (hr_note_calls(&out->rank.settings, &out->rank.writer)) hr_await_errands(MIN(ERRAND_S, hr_left_s(out) / 8));
+}
+
 /* After a put. The rank may be killed once that returns, so a step waits for its note, though only briefly. */
 static void tell_of_put(headrace *out, int64_t puts) {
     const Header *header = &out->rank.writer.ring->header;
     show_gauge(out);
     int64_t feeder = load(&header->feeder);
     if (hr_ring_doorbell(&out->handover) && feeder) return hr_remove_note(out->note);
+    note_calls(out);
     if (load(&header->stopped) || out->refusal || (out->noting_s > ERRAND_S && puts >= RINGING_PUTS)) return;
     double began = now_s();
     if (hr_write_note(out->note, &out->handover, feeder, false))
@@ -195,6 +201,9 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
     store(&rank->writer.ring->header.start, rank->settings.start);
+    struct timespec day;
+    clock_gettime(CLOCK_REALTIME, &day);
+    store(&rank->writer.ring->header.opened_us, day.tv_sec * 1000000 + day.tv_nsec / 1000);
     out->note = hr_new_note(&rank->settings, load(&rank->writer.ring->header.opened_ns));
     rank->draws.seed = (uint64_t)rank->writer.incarnation;
     rank->draws.published = rank->writer.serial;
@@ -350,7 +359,7 @@ headrace_status headrace_forget(headrace *out, int64_t first, int64_t last) {
     hr_start(&out->rank.stopwatch);
     headrace_status status = hr_forget_steps(&out->rank.writer, first, last, out->rank.step);
     out->rank.has_forgotten_step |= !status && first <= out->rank.step && out->rank.step <= last;
-    hr_ring_doorbell(&out->handover);
+    if (!hr_ring_doorbell(&out->handover) || !load(&out->rank.writer.ring->header.feeder)) note_calls(out);
     spend(&out->rank);
     called = interrupted;
     return status;
@@ -363,12 +372,13 @@ headrace_status hr_revise_attributes(headrace *out, const char *name, const char
     return hr_revise(kind, attributes, &out->rank.writer);
 }
 
-headrace_status hr_note_missed_steps(headrace *out, const char *name, int64_t rewinds) {
+headrace_status hr_note_missed_steps(headrace *out, const char *name, History missed) {
     Kind *kind;
     TRY(check_open(out));
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
+    TRY(hr_prepare_spanning(&kind->spanning, &out->rank.settings, kind->name));
     kind->spanning.has_missed_steps = true;
-    kind->spanning.rewinds = rewinds;
+    *kind->spanning.history = missed;
     return HEADRACE_OK;
 }
 
@@ -516,6 +526,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
         hr_reclaim(&out->rank.writer);
         hr_catch_up(&out->rank.writer, false);
     }
+    note_calls(out);
     out->last_serial = load(&header->published);
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);

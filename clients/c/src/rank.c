@@ -29,6 +29,7 @@ typedef struct {
     Permutation permutation;
     int64_t allowed; /* the priorities that the keep rate and its draw leave */
     bool is_target;
+    bool is_placed; /* its step, kind and part are right, whatever its arrays are */
     Chain chain;           /* that waited for it */
     double began, stop_at; /* by hr_own_now_s */
     PutEntry entry;
@@ -66,6 +67,8 @@ static headrace_status heed_part(const Rank *rank, Put *put) {
     put->part = MAX(0, put->part);
     if (put->is_again) return HEADRACE_OK;
     put->is_again = put->entry.step == rank->step && hr_has_box(put->kind, ~put->part, rank->budget.number);
+    if (!put->is_again && put->entry.step == rank->step && put->kind->spanning.history)
+        return put->is_again = hr_repeats_refused(put->kind->spanning.history, rank->step, put->part), HEADRACE_OK;
     if (is_numbered || !put->is_again) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Number the puts of the kind '%s' in step %ld by `part` (in C, headrace_put_part), and from 0 "
@@ -124,7 +127,6 @@ static headrace_status add_part(const Put *put) {
 /* The rest of `check`, for a kind with a domain. Its samples depend on the step and the origin, so no outline serves. */
 static headrace_status check_box(Rank *rank, Put *put, const headrace_field *given, int count) {
     Kind *kind = put->kind;
-    TRY(hr_prepare_spanning(&kind->spanning));
     if (rank->gathering.has_no_box) return add_part(put);
     TRY(check_arrays(rank, put, true, given, count));
     TRY(check_origin(put));
@@ -146,7 +148,9 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     Kind *kind = put->kind;
     if (kind->is_misdeclared)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Correct the declaration of the kind '%s', which failed.", kind->name);
+    if (hr_has_domain(&kind->declared)) TRY(hr_prepare_spanning(&kind->spanning, &rank->settings, kind->name));
     TRY(heed_part(rank, put));
+    put->is_placed = true;
     TRY(find_answer(put));
     if (kind->declared.max_weight) TRY(hr_split_weight(&put->weights, &given, &count));
     put->is_first = put->is_again || rank->step != step;
@@ -265,7 +269,7 @@ static Size draw_in_common(Rank *rank, Put *put) {
     put->permutation = hr_draw(settings->seed, settings->rank, &put->entry, kind->name);
     double draw = hr_common_draw(settings->seed, hr_member(settings), kind->name, put->entry.step);
     if (hr_decide(&kind->spanning, &kind->draws, &kind->declared, &rank->writer, draw, put->permutation.dither,
-                  &put->weights, &put->entry, &size.keep_share))
+                  &put->weights, put->part, &put->entry, &size.keep_share))
         put->allowed = put->entry.wanted;
     if (is_stale(put)) put->allowed = put->entry.wanted = 0;
     return size;
@@ -494,6 +498,12 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     return receipt;
 }
 
+static void note_refusal(const Rank *rank, const Put *put) {
+    const Spanning *kind = &put->kind->spanning;
+    bool has_put = kind->incarnation == rank->writer.incarnation && kind->step == put->entry.step;
+    if (kind->history) hr_note_refusal(kind->history, put->entry.step, put->part, put->is_again || !has_put);
+}
+
 headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part, const int64_t *origin,
                        int origin_axes, const headrace_field *fields, int field_count, headrace_receipt *receipt) {
     Put put = {.part = part,
@@ -504,7 +514,8 @@ headrace_status hr_put(Rank *rank, int64_t step, const char *kind, int64_t part,
     headrace_status status = check(rank, &put, kind, fields, field_count);
     if (!status && put.is_first) status = begin_step(rank, &put);
     if (!status) *receipt = carry_out(rank, &put, fields, field_count);
-    else hr_forget_unused_kind(&rank->kinds);
+    if (status && put.is_placed) note_refusal(rank, &put);
+    if (status) hr_forget_unused_kind(&rank->kinds);
     free(put.fields.list);
     free(put.weights.others);
     free(put.weights.classes);

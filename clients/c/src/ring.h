@@ -8,9 +8,9 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG9" /* a new one for every change of layout */
+#define RING_MAGIC "HEADRNGA" /* a new one for every change of layout */
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
-enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 118 };
+enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 117 };
 enum { MOST_ATTACHED = 7, MARKS_BYTES = 16 * 8 * SLOTS };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY, FORGET_ENTRY = 6 } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
@@ -36,6 +36,7 @@ typedef struct {
     Word unread[2], warmed;               /* the feeder's again */
     Word tally_id_kinds, worked_us, worked_step, room; /* and the rank's */
     _Alignas(32) Word unopened[SHOWN_UNOPENED][4];
+    Word first_incarnation, opened_us; /* with `start`, they name the rank's attempts */
 } Header;
 
 typedef struct {

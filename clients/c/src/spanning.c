@@ -36,7 +36,12 @@ double hr_root(double number, int64_t degree) {
     return guess;
 }
 
-headrace_status hr_prepare_spanning(Spanning *kind) {
+headrace_status hr_prepare_spanning(Spanning *kind, const Settings *settings, const char *name) {
+    if (!kind->history) {
+        int64_t whose[] = {settings->run_id, settings->rank, settings->start, (int64_t)XXH3_64bits(name, strlen(name))};
+        uint64_t run = XXH3_64bits(settings->directory, strlen(settings->directory));
+        if (!(kind->history = hr_history_of(XXH3_64bits_withSeed(whose, sizeof whose, run)))) return hr_no_memory();
+    }
     if (kind->begun_count < kind->begun_room) return HEADRACE_OK;
     int64_t room = MAX(8, 2 * kind->begun_room), *larger = realloc(kind->begun, (size_t)room * sizeof *larger);
     if (!larger) return hr_no_memory();
@@ -71,7 +76,6 @@ static void begin_step(Spanning *kind, const PutEntry *entry, int64_t later_step
     if (!kind->incarnation) {
         kind->first_step = entry->step;
     } else if (kind->incarnation != entry->incarnation) { /* as it is after any rewind */
-        kind->rewinds += entry->step <= kind->step;
         kind->begun_count = 0;
         kind->has_missed_steps = false;
     }
@@ -85,9 +89,10 @@ static void begin_step(Spanning *kind, const PutEntry *entry, int64_t later_step
 }
 
 bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaration *declared, const Writer *writer,
-               double draw, double dither, const Weights *weights, PutEntry *entry, double *copied) {
+               double draw, double dither, const Weights *weights, int64_t part, PutEntry *entry, double *copied) {
     int64_t apart = MAX(1, declared->target_after), states = 1 + draws->later_steps;
     if (entry->step != kind->step || entry->incarnation != kind->incarnation) {
+        hr_note_put(kind->history, entry->step, part);
         begin_step(kind, entry, draws->later_steps, writer);
         follow_windows(kind, apart, draws->later_steps);
     }
@@ -104,7 +109,7 @@ bool hr_decide(Spanning *kind, const KindDraws *draws, const headrace_declaratio
         entry->cut_reason = CUT_RING_FULL;
     }
     entry->odds = (float)cover;
-    entry->box = kind->rewinds;
+    entry->box = kind->history->name;
     if (draw >= entry->odds) return false;
     begin_window(kind, apart);
     return true;

@@ -100,6 +100,7 @@ headrace_status hr_start_writer(Writer *writer, char *memory, int64_t bytes, int
     store(&header->names_bytes, NAMES_BYTES);
     atomic_store(&header->keep_rate, 1.0);
     TRY(hr_new_incarnation(writer));
+    store(&header->first_incarnation, writer->incarnation);
     hr_catch_up(writer, true);
     return HEADRACE_OK;
 }
@@ -115,7 +116,7 @@ headrace_status hr_new_incarnation(Writer *writer) {
         return hr_fail(HEADRACE_NO_RESOURCES, "Cannot draw a random number (%m): allow the getrandom call.");
     Unopened *added = calloc(1, sizeof *added);
     if (!added) return hr_no_memory();
-    /* After a rewind it is the next number, so that a ForgetEntry speaks for the earlier ones too. */
+    /* After a rewind it is the next number, from which the feeder tells the attempt. */
     added->tally.incarnation = writer->incarnation += (int64_t)(random >> 2) + 1;
     *(writer->unopened ? &writer->last_unopened->next : &writer->unopened) = added;
     writer->last_unopened = added;
@@ -205,6 +206,7 @@ bool hr_catch_up(Writer *writer, bool wants_slot) {
         publish_tally(writer);
         ForgetEntry entry = pop_forget(writer);
         publish(writer, FORGET_ENTRY, &entry, sizeof entry, NO_SLOT);
+        writer->last_forget = writer->serial;
     }
     if (writer->unopened || !wants_slot || hr_slots_for_puts(writer) < 2) return false;
     publish_tally(writer);
@@ -214,7 +216,7 @@ bool hr_catch_up(Writer *writer, bool wants_slot) {
 headrace_status hr_forget_steps(Writer *writer, int64_t first, int64_t last, int64_t step) {
     Forget *added = malloc(sizeof *added);
     if (!added) return hr_no_memory();
-    *added = (Forget){writer->forgets, {writer->incarnation, first, last, step}};
+    *added = (Forget){writer->forgets, {writer->incarnation, first, last, step}, false};
     writer->forgets = added;
     hr_reclaim(writer);
     hr_catch_up(writer, false);

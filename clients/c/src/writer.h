@@ -28,6 +28,7 @@ typedef struct Unopened {
 typedef struct Forget {
     struct Forget *next;
     ForgetEntry entry;
+    bool is_noted; /* see hr_note_calls */
 } Forget;
 
 /* How far the header's tally had come: the serial that it will have, and its samples. */
@@ -44,6 +45,7 @@ typedef struct {
     bool was_taken;             /* by any feeder */
     Unopened *unopened, *last_unopened;
     Forget *forgets;
+    int64_t last_forget, noted_to; /* serials: that of the last ForgetEntry, and see hr_note_calls */
     Extents extents;
     int slots_used, free_count, live_count;
     int free_slots[SLOTS], live[SLOTS];

@@ -11,8 +11,8 @@ from rich.table import Column, Table
 
 import headrace
 from headrace.core.errors import HeadraceError
-from headrace.core.stored.eras import describe_forgotten, describe_scored, describe_steps
-from headrace.core.stored.forgetting import describe_unsure
+from headrace.core.stored.eras import describe_forgotten, describe_scored
+from headrace.core.stored.forgetting import describe_listed, describe_unsure
 from headrace.core.stored.redundancy import describe_copies
 from headrace.ledger.fates import ANY_RANK
 
@@ -122,8 +122,8 @@ def _tell_of_the_past(ledger: "headrace.Ledger", status: Mapping[str, Any], cons
     for last in [score for score in ledger.held_out_losses() if score.survives and score.steps][-1:]:
         scored = describe_scored(last.samples, last.steps)
         console.print(f"The last held-out loss is {last.loss:.4g}, on {scored}.")
-    if steps := status.get("forgotten_steps"):
-        console.print(f"Steps {describe_steps(steps)} were forgotten on request.")
+    if status.get("forgotten_steps"):
+        console.print(f"Steps {describe_listed(status)} were forgotten on request.")
     for steps, command in describe_unsure(status):
         console.print(f"Some samples of steps {steps} may not be forgotten: run {command}.", style="yellow")
     for phrase in describe_forgotten(status):

@@ -4,25 +4,33 @@ import operator
 import os
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
-from headrace.client.client import GIVE_UP_S, reply_s, status_of
+from headrace.client.client import GIVE_UP_S, reply_s
+from headrace.client.forget_orders import Life, plan_to_forget
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.settings.run import Run
+from headrace.core.stored import migrations
 from headrace.core.stored.checkpoints import describe_checkpoints
+from headrace.core.stored.eras import Steps, united
 from headrace.core.stored.forget_notes import write_note
-from headrace.core.stored.forgetting import Forgetting, Lives
-from headrace.core.stored.records import CommitPointer, Phase
+from headrace.core.stored.forgetting import Forgetting
+from headrace.core.stored.records import CommitPointer, Phase, Reason
+from headrace.ledger.fates import Fate
+from headrace.ledger.fold import Incarnation
 from headrace.ledger.ledger import Ledger
+from headrace.ledger.members import forgotten_puts
+from headrace.ledger.reading import read_log_state
 from headrace.ledger.source import Source, refuse_successor
 from headrace.transport.keepers import ask
 
 POLL_S, TELL_EVERY_S = 0.1, 10.0
-LAST_STEP = (1 << 62) - 1
-
-Attempts = Mapping[tuple[int, int], tuple[int, int]]  # by rank and incarnation: the first and the last step
+LAST_STEP = (1 << 63) - 1
+# A run that is down is read as crashed. Samples with these fates may yet be in a trainer's weights.
+IN_DOUBT = (None, Reason.ROLLED_BACK, Reason.LOST, Reason.LINK_LOST)
 
 
 class ForgetReport(NamedTuple):
@@ -30,16 +38,22 @@ class ForgetReport(NamedTuple):
 
     Attributes:
         is_live: Whether the stagers have done it. If not, those of the next job will, before they train.
-        has_spared: Whether the steps had been done again, and that repeat was kept.
+        has_spared: Whether some of the steps had been done again, and that repeat was kept.
         first_use: The first version that was trained on the steps, or `None` if the weights have none of
             them. It is 0 if the ledger no longer says.
         retrain_from: If so, the `source` for `headrace.retrain` that mends the weights.
+        is_known: If not, `first_use` is only the first version that may have been trained on them.
+        spared_steps: The first and last step of the repeat that was kept, or `None`.
+        spared_ranks: Its ranks, as ranges that each have a first and a last.
     """
 
     is_live: bool
     has_spared: bool
     first_use: int | None
     retrain_from: int | str | None
+    is_known: bool = True
+    spared_steps: Steps | None = None
+    spared_ranks: tuple[Steps, ...] = ()
 
 
 def forget(
@@ -49,6 +63,8 @@ def forget(
     *,
     member: int | None = None,
     current: bool = False,
+    close: int | None = None,
+    at_hand: bool = False,
 ) -> ForgetReport:
     """Take steps out of a run's buffers, later scores and later jobs. It cannot be undone.
 
@@ -58,10 +74,14 @@ def forget(
         last: The last.
         member: In an ensemble, whose steps they are.
         current: If the simulation has gone back and done the steps again, forget that repeat too.
+        close: As for `Ledger.open`, where some keepers' directories are out of sight.
+        at_hand: Likewise.
     """
     first, last = operator.index(first), operator.index(last)
     if not 0 <= first <= last <= LAST_STEP:
-        raise HeadraceError(f"Give steps from 0 on, the first before the last, not {first} to {last}.")
+        raise HeadraceError(
+            f"Give steps from 0 to 2**63 - 1, the first before the last, not {first} to {last}."
+        )
     refuse_successor(run := Run.open(run_dir))
     if (member is None) == bool(run.config.simulation.ranks_per_member):
         raise HeadraceError(
@@ -69,51 +89,41 @@ def forget(
             if member is None
             else "This run is no ensemble: leave --member out."
         )
+    records = partial(Source.with_records, run, at_hand, close)
     _tell_leader(run, ())  # so that the ledger has the latest rewind
-    attempts = _attempts(Ledger.open(run.directory), last, member or 0)
-    if not any(reached >= first for _, reached in attempts.values()):
+    lives = _lives(records().follow(Ledger.of), last, member or 0)
+    if not any(life.began <= last and life.reached >= first for life in lives):
         whose = "This run" if member is None else f"Member {member}"
         raise HeadraceError(f"{whose} has put none of the steps {first} to {last}: check their numbers.")
-    lives, has_spared = lives_to_forget(attempts, first, current)
-    write_note(run.directory, order := Forgetting.of(first, last, lives))
-    is_live = _tell_leader(run, (order,))
-    first_use = _first_use(Ledger.open(run.directory), order, status_of(run).get("window_steps", 0))
-    source = None if first_use is None else _hold_sound_start(run, first_use, is_live)
-    return ForgetReport(is_live, has_spared, first_use, source)
+    plan = plan_to_forget(lives, first, last, current)
+    for order in plan.orders:
+        write_note(run.directory, order)
+    is_live = _tell_leader(run, tuple(plan.orders))
+    first_use, is_known = records().follow(partial(_first_use, plan.orders, is_live))
+    source = None if first_use is None else _hold_sound_start(run, records, first_use, is_live)
+    ranks = united(((rank, rank) for rank in plan.spared_ranks), most=len(plan.spared_ranks))
+    steps = plan.spared_steps
+    return ForgetReport(is_live, bool(steps), first_use, source, is_known, steps, ranks if steps else ())
 
 
-def lives_to_forget(attempts: Attempts, first: int, current: bool) -> tuple[list[Lives], bool]:
-    """All of these, which are in order, but for a rank's last if it is a repeat. And whether one is."""
-    by_rank: dict[int, list[tuple[int, int, int]]] = {}
-    for (rank, incarnation), (began, reached) in attempts.items():
-        by_rank.setdefault(rank, []).append((incarnation, began, reached))
-    lives, has_spared = list[Lives](), False
-    for rank, own in by_rank.items():
-        is_repeat = not current and any(reached >= max(first, own[-1][1]) for _, _, reached in own[:-1])
-        has_spared |= is_repeat
-        for incarnation, _, _ in own[: len(own) - is_repeat]:
-            follows = bool(lives) and lives[-1][::2] == (rank, incarnation - 1)
-            lives.append((rank, lives.pop()[1] if follows else incarnation, incarnation))
-    return lives, has_spared
-
-
-def _attempts(ledger: Ledger, last: int, member: int) -> Attempts:
-    """That member's lives which began by that step, each rank's in their order."""
+def _lives(ledger: Ledger, last: int, member: int) -> list[Life]:
+    """That member's, each rank's latest last. Of one that began after that step, `began` says only so."""
     began: dict[tuple[int, int], int] = {}
     puts = (put for judged in ledger.judged(lambda step: step <= last) for put in judged.claims.puts)
     counted = ((each[:2], each.first_step) for each in ledger.unrecorded())
     for steps in (((put.rank, put.incarnation), put.step) for put in puts), counted:
-        for life, step in steps:
-            began[life] = min(step, began.get(life, step))
-    lives, latest = ledger.summary.incarnations, ledger.summary.latest_lives()
-    in_order = sorted(
-        dict.fromkeys([*lives, *began]), key=lambda key: lives.get(key) is latest.get(key[0], 0)
-    )
-    return {
-        key: (began[key], max(began[key], (lives[key].last_step or 0) if key in lives else 0))
-        for key in in_order
-        if began.get(key, last + 1) <= last and ledger.member_of(key[0]) == member
-    }
+        for key, step in steps:
+            began[key] = min(step, began.get(key, step))
+    known, latest, lives = ledger.summary.incarnations, ledger.summary.latest_lives(), []
+    for key in sorted(
+        dict.fromkeys([*known, *began]), key=lambda key: known.get(key) is latest.get(key[0], 0)
+    ):
+        life, step = known.get(key) or Incarnation(), began.get(key, last + 1)
+        if ledger.member_of(key[0]) == member:
+            reached = max(step, life.last_step or 0)
+            is_final = bool(life.ending) and life is latest.get(key[0])
+            lives.append(Life(*key, step, reached, life.attempt, life.began_by, is_final))
+    return lives
 
 
 def _tell_leader(run: Run, orders: tuple[Forgetting, ...]) -> bool:
@@ -142,21 +152,40 @@ def _tell_leader(run: Run, orders: tuple[Forgetting, ...]) -> bool:
         time.sleep(POLL_S)
 
 
-def _first_use(ledger: Ledger, order: Forgetting, reach: int) -> int | None:
-    """The ledger does not say which kinds have targets, so all count from as far back as any reaches."""
-    steps, by_rank, versions = range(order.first - reach, order.last + 1), dict[int, list[range]](), set()
-    for rank, oldest, newest in order.lives:
-        by_rank.setdefault(rank, []).append(range(oldest, newest + 1))
+def _first_use(orders: list[Forgetting], is_live: bool, source: Source) -> tuple[int | None, bool]:
+    """With whether that is known. If not, it is the first version that may have been trained on the steps."""
+    ledger, reach = Ledger.of(source), read_log_state(source).rewinds.reach
+    first, last = min(order.first for order in orders), max(order.last for order in orders)
+    is_named = forgotten_puts(orders, ledger.summary, reach)
+    # Earlier formats do not say how far pairs reach, so any earlier step may have had these as targets.
+    is_old = source.config.run.format < migrations.NOTES_REACH
+    may_be_named = forgotten_puts(orders, ledger.summary, LAST_STEP)
+    steps, is_down = range(0 if is_old else first - reach, last + 1), not (is_live or ledger.closed)
+    sure, possible = set[int](), set[int]()
     for judged in ledger.judged(steps.__contains__):
         for place, put in enumerate(judged.claims.puts):
-            if put.step in steps and any(put.incarnation in each for each in by_rank.get(put.rank, ())):
-                versions |= {fate.version or 0 for _, _, fate in judged.spans(place) if fate.state == "used"}
-    return min(versions, default=None)
+            if put.step not in steps:
+                continue
+            life = ledger.summary.incarnations.get((put.rank, put.incarnation))
+            is_sure = is_named(put)
+            if is_sure or (is_old and not (life and life.attempt) and may_be_named(put)):
+                fates = [fate for _, _, fate in judged.spans(place)]
+                (sure if is_sure else possible).update(f.version or 0 for f in fates if f.state == "used")
+                if is_down and any(map(_may_be_in_weights, fates)):
+                    possible.add(ledger.committed + 1)
+    if source.doubts():
+        possible.add(ledger.committed + 1)
+    first_use = min(sure | possible, default=None)
+    return first_use, first_use is None or first_use in sure
 
 
-def _hold_sound_start(run: Run, first_use: int, is_live: bool) -> int | str:
+def _may_be_in_weights(fate: Fate) -> bool:
+    return fate.state not in ("used", "held_out") and fate.reason in IN_DOUBT
+
+
+def _hold_sound_start(run: Run, records: Callable[[], Source], first_use: int, is_live: bool) -> int | str:
     """A live run thins its checkpoints at each commit, so it is asked to keep that one for a while."""
-    source = _sound_start(Source.with_records(run, False, None).pointer, first_use)
+    source = _sound_start(records().pointer, first_use)
     while is_live and isinstance(source, int):
         answer = ask(run, Ask(keep_checkpoint=source), reply_s(GIVE_UP_S)).answer
         if not answer or (left := _sound_start(answer.pointer, first_use)) == source:

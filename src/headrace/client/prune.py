@@ -34,7 +34,9 @@ def _saves_of(run: Run) -> list[SampleSave]:
     source = Source(run, Replies(None, []))
     own = source.follow(read_saves) if source.pointer else []
     if not source.pointer or source.pointer.close is None or source.doubts():
-        return own + Source.with_records(run).follow(read_saves)
+        if doubts := (source := Source.with_records(run, at_hand=True)).doubts():
+            raise HeadraceError(f"{doubts[0]} Start the keepers, or copy their latest directories here.")
+        return own + source.follow(read_saves)
     return own
 
 

@@ -14,6 +14,7 @@ LEAST_CHANCE = 1e-30
 Natural = Annotated[int, Meta(ge=0, le=1 << 62)]  # ids, serial numbers and sizes
 Process = Annotated[int, Meta(ge=1, le=1 << 62)]  # see host.new_id
 Weight = Annotated[int, Meta(ge=1, le=1 << 48)]  # a count that may be divided by
+Step = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]  # any that can be put
 Int31 = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Tally = Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)]  # leaves room to add many up in 64 bits
 Amount = Annotated[float, Meta(ge=0, le=MAX_AMOUNT)]

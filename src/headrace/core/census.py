@@ -169,7 +169,7 @@ def misfit(domain: tuple[int, ...], boxes: list[Box]) -> str:
     beside = f", beside those of {near}" if (near := _ranks_within(boxes, cell, 1)) else ""
     return (
         f"no box has the cell {cell}{beside}: cover the whole domain. A box counts only if its node is "
-        "heard, and its rank has the same HEADRACE_START, declaration and fields."
+        "heard, and its rank has the same HEADRACE_START, rewinds, declaration and fields."
     )
 
 

@@ -20,6 +20,7 @@ from headrace.core.messages.relay import cycle_s
 from headrace.core.settings.config import MB, Config
 from headrace.core.settings.memory_budget import borrowing_bytes, share_bytes, simulation_bytes
 from headrace.core.stored.event_buffer import EventBuffer
+from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog, reach
 from headrace.feeder.sender import Sender
@@ -196,6 +197,10 @@ class Feeder:
         """Those of this node's ranks whose rings it does not have."""
         for start in starts:
             self._event_buffer.write(start)
+
+    def report_calls(self, calls: Iterable[Recanted]) -> None:
+        """Those of `forget` that this node's ranks have left notes of."""
+        self._event_buffer.lives.recanted += calls
 
     def report_counts(
         self, counts: Iterable[Unrecorded], on_filed: Callable[[], None] = lambda: None

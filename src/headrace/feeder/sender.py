@@ -243,6 +243,7 @@ class Sender(Receiver):
             outgoing.chance,
             sent_at=self._host.now(),
             weight=outgoing.weight,
+            attempt=outgoing.put.reader.attempt_of(outgoing.span.put.incarnation),
         )
         lane.link.send(block, *outgoing.parts)
         outgoing.parts = []  # so the next block is cut into the same memory, which is mapped and in the cache

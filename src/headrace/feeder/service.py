@@ -30,6 +30,7 @@ from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import clock_of_node, endings_of_node
 from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, list_signs, receive_ring
 from headrace.ring.layout import count_unread
+from headrace.ring.lost_calls import calls_of_node
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.ring.unread import name_of_ring, unread_rings
@@ -153,6 +154,7 @@ class FeederService:
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
+        self.feeder.report_calls(calls_of_node(run, node))
         endings = endings_of_node(run, node) + self._notes.inherited
         self.feeder.report_endings(endings, self._notes.forget_endings)
         self.outlets.inherit_endings(words for words, _ in endings)

@@ -94,9 +94,9 @@ class RingSource:
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
         self._is_beginning = False  # its incarnation has opened, and has yet to put
-        self._has_noted_start = False
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
+        self._has_noted_start = bool(self._predecessor)
         self._incarnation = reader.incarnation
         self._opened = False
         self._now, self._clock = now, clock
@@ -276,7 +276,9 @@ class RingSource:
     def _open(self, incarnation: int) -> None:
         self._incarnation, self._opened = incarnation, True
         self._windows.reach(incarnation, 0)
-        self._event_buffer.write(RankOpened(self.reader.rank, incarnation))
+        self._event_buffer.write(
+            RankOpened(self.reader.rank, incarnation, self.reader.attempt_of(incarnation))
+        )
         self._sight("running")
 
     def _sight(self, news: RankNews) -> None:
@@ -348,7 +350,8 @@ class RingSource:
             self._write_tally(entry, place.serial)
             self._once_durable.append((self._tally_batch, partial(self.reader.mark_settled, place, False)))
         elif isinstance(entry, ForgetEntry):
-            self._event_buffer.lives.recanted.append(Recanted(self.reader.rank, *entry))
+            attempt = self.reader.attempt_of(entry.incarnation)
+            self._event_buffer.lives.recanted.append(Recanted(self.reader.rank, *entry, attempt))
             self._settle(place)
         elif isinstance(entry, RelayedEntry):
             step = None if entry.step == STREAM_ENDED else entry.step
@@ -373,10 +376,10 @@ class RingSource:
         self._settle(place)
 
     def _note_start(self, incarnation: int) -> None:
-        """So that a later start's `forget` reaches this one. A run that was attached late saw no opening."""
+        """So that the leader awaits its calls of `forget`. A run that was attached late saw no opening."""
         if not self._has_noted_start:
             self._has_noted_start = True
-            self._event_buffer.lives.starts.append((self.reader.rank, incarnation, self.reader.start_number))
+            self._event_buffer.lives.openings.append((self.reader.rank, self.reader.attempt_of(incarnation)))
 
     def _note_beginning(self, step: int) -> None:
         if self._is_beginning:

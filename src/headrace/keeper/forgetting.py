@@ -22,11 +22,13 @@ class ForgettingDesk:
         self.take(filter(self._log_state.forgetting.lacks, self._noted()))
 
     def take(self, orders: Iterable[Forgetting]) -> None:
+        book, has_news = self._log_state.forgetting, False
         for order in orders:
-            book = self._log_state.forgetting
-            if not self._log_state.closed and (book.lacks(order) or book.calls.covered_by(order)):
+            if not self._log_state.closed and book.needs(order):
                 self._writer.step(Append(Forgotten(order)))
-                self._writer.step(FileSegment())
+                has_news = True
+        if has_news:
+            self._writer.step(FileSegment())
 
     @property
     def is_pending(self) -> bool:

@@ -28,13 +28,12 @@ from headrace.core.settings.run import (
     node_name,
     settle,
 )
-from headrace.core.stored.forget_notes import read_notes
 from headrace.core.stored.records import CommitPointer, FileRef
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import FIRST_READER_S, Keeper
 from headrace.keeper.replacing import Registrar, take_place
-from headrace.ledger.source import Source
+from headrace.ledger.source import Source, noted_orders
 from headrace.ring.endings import note_opening
 from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
@@ -151,7 +150,7 @@ def _serve(
         mend_store=member.replace_member,
         store_waiting=lambda: member.waiting or member.trouble,
         high_water=high_water(run),
-        noted_orders=lambda: read_notes(run.directory),
+        noted_orders=lambda: noted_orders(run.directory),
         by_hand=hold is None,  # a launcher always names one
         worked_s=time.process_time,
         closed_here=closed_here(run),

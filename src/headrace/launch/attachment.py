@@ -23,6 +23,7 @@ from headrace.core.settings import attachments
 from headrace.core.settings.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
 from headrace.core.settings.config import Config
 from headrace.core.settings.run import Run
+from headrace.launch.calls_of_first import CallsOfFirst
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
 from headrace.launch.starts import simulation_apart
@@ -70,6 +71,7 @@ class Attachment:
         self._ended: RunOutcome | None = None
         self._reader: threading.Thread | None = None
         self._endings: attachments.Endings = {}  # which that fills
+        self._calls = CallsOfFirst(run, first)
         try:
             forget_attachment(run)
             self._links.mkdir(0o700, exist_ok=True)
@@ -92,6 +94,7 @@ class Attachment:
             raise HeadraceError(
                 f"Cannot write in {self._links} ({error.strerror}): put that right."
             ) from None
+        self._calls.take_over(READING_S)
 
     def ask_for_samples(self, run: Run) -> None:
         """Call it while the run is open. It acts again whenever the keepers have moved."""
@@ -104,6 +107,8 @@ class Attachment:
                 attachments.withdraw(self._first.directory, run)
                 _link(self._links / (prefix + os.urandom(4).hex()), run.directory)
                 self._offered = prefix
+        else:
+            self._calls.follow(run)
 
     def _read_endings(self) -> attachments.Endings | None:
         """None until they are read. The launcher must go on meanwhile."""

@@ -15,8 +15,8 @@ from headrace.core.settings.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE, R
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import Phase
 from headrace.ledger.ledger import Ledger
-from headrace.ledger.members import complete_members
-from headrace.ledger.reading import read_past, read_saves
+from headrace.ledger.members import complete_members, forgotten_puts
+from headrace.ledger.reading import read_log_state, read_past, read_saves
 from headrace.ledger.source import Source
 from headrace.storage.sample_files import Folder
 
@@ -119,8 +119,15 @@ class MemberQueue:
         if not noted:
             return set()
         try:
-            ledger = Source.with_records(run, at_hand=True).follow(Ledger.of if is_live else _read_as_crashed)
-            finished = complete_members(run.config, ledger.summary, ledger.judged(), noted, is_live)
+            source = Source.with_records(run, at_hand=True)
+            ledger, log_state = (
+                source.follow(Ledger.of if is_live else _read_as_crashed),
+                source.follow(read_log_state),
+            )
+            forgotten = forgotten_puts(log_state.forgetting.orders, ledger.summary, log_state.rewinds.reach)
+            finished = complete_members(
+                run.config, ledger.summary, ledger.judged(), noted, is_live, forgotten
+            )
         except HeadraceError as error:
             log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)
             self.are_notes_true = False

@@ -19,6 +19,7 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import PutId
@@ -51,6 +52,7 @@ class Incarnation(Struct, array_like=True, gc=False):
     noted: str | None = None  # how it ended, by its own note. Unlike `closed`, this vouches for no records.
     tapped_at: int | None = None  # the first step that an attached run was offered
     missed_from: int | None = None  # see records.Missed
+    attempt: Attempt | None = None  # as in records.RankOpened
 
     @property
     def ending(self) -> str | None:
@@ -356,8 +358,8 @@ class Fold:
                 life.last_step = put.step if life.last_step is None else max(life.last_step, put.step)
             case records.Evaluated():
                 self.events.scores.append(row)
-            case records.RankOpened(rank, incarnation):
-                self._incarnation(rank, incarnation, writer)
+            case records.RankOpened(rank, incarnation, attempt):
+                self._incarnation(rank, incarnation, writer).attempt = attempt
             case records.RankClosed(rank, incarnation, how):
                 life = self._incarnation(rank, incarnation, writer)
                 life.closed = how

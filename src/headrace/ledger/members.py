@@ -7,9 +7,10 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from headrace.core.samples import MAX_COUNT
+from headrace.core.samples import MAX_COUNT, PutId
 from headrace.core.settings.config import Config
 from headrace.core.settings.ensemble import RankStates, members_by_state
+from headrace.core.stored.forgetting import Forgetting, ForgottenSteps
 from headrace.core.stored.records import Reason
 from headrace.ledger.fates import Fate, JudgedSpans
 from headrace.ledger.fold import Incarnation, Summary
@@ -74,6 +75,7 @@ def complete_members(
     batches: Iterable[JudgedSpans],
     after_segment: Mapping[int, int],
     is_live: bool = False,
+    is_forgotten: Callable[[PutId], bool] = lambda put: False,
 ) -> set[int]:
     """Those that there is no reason to run again, judged by what each put after its segment.
 
@@ -81,7 +83,8 @@ def complete_members(
     were none, some were trained on or held out. A rank that was not heard of need not have had a Producer,
     so it counts against its member only if a start of it was noted, or a feeder was lost since. A start
     that put nothing, as from a restart file at its last step, does not make up for earlier mishaps.
-    If the training `is_live`, samples that are still on their way will be trained on.
+    If the training `is_live`, samples that are still on their way will be trained on. Forgotten samples
+    count for nothing: their member would only put them again.
     """
     member_of = config.simulation.member_of
 
@@ -104,6 +107,8 @@ def complete_members(
         missed = judged.samples_by_put((lambda fate: fate.reason in MISHAPS) if is_live else _was_missed)
         taken = judged.samples_by_put(lambda fate: fate.state in ("used", "held_out"))
         for put, put_missed, put_taken in zip(judged.claims.puts, missed, taken, strict=True):
+            if (put_missed or not put_taken) and is_forgotten(put):
+                continue
             life = summary.incarnations.get((put.rank, put.incarnation))
             if life and life.began_by > began_after(put.rank):
                 for members, samples in ((offering, put.count), (wanting, put_missed), (of_use, put_taken)):
@@ -112,6 +117,17 @@ def complete_members(
             elif put_missed:
                 missed_before.add(member_of(put.rank))
     return heard_of - wanting - (set() if is_live else offering - of_use) - (missed_before - offering)
+
+
+def forgotten_puts(orders: Iterable[Forgetting], summary: Summary, reach: int) -> Callable[[PutId], bool]:
+    """The ledger does not say which kinds have targets, so each put counts as reaching so many steps on."""
+    steps = ForgottenSteps(orders)
+
+    def is_forgotten(put: PutId) -> bool:
+        life = summary.incarnations.get((put.rank, put.incarnation))
+        return steps.has_window(put, life.attempt if life else None, 1, reach)
+
+    return is_forgotten
 
 
 def _was_missed(fate: Fate) -> bool:

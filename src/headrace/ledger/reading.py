@@ -90,11 +90,15 @@ def _hides_its_training(pointer: CommitPointer, log_state: LogState) -> bool:
     return is_untold and bool(log_state.counts.get("carried")) and not log_state.counts.get("used")
 
 
+def read_log_state(source: Source) -> LogState:
+    """Every reader takes what is forgotten from here, since it has the orders that still wait too."""
+    entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
+    return _with_notes(_whole_log_state(entries), source)
+
+
 def read_past(source: Source) -> dict[str, Any]:
     """The keys of `status` that say what has been forgotten, and which copies the latest commit had."""
-    entries = [entry for _, segment in _last_segments(source) for entry in segment.entries]
-    log_state = _with_notes(_whole_log_state(entries), source)
-    return log_state.past_figures() | _copies(source.pointer or CommitPointer())
+    return read_log_state(source).past_figures() | _copies(source.pointer or CommitPointer())
 
 
 def _copies(pointer: CommitPointer) -> dict[str, Any]:

@@ -41,6 +41,8 @@ from headrace.core.stored.records import (
     previous_segment,
 )
 from headrace.ledger.traces import traced_feeders
+from headrace.protocol.log.forgetting import orders_of
+from headrace.ring.lost_calls import all_calls
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
 from headrace.ring.unread import puts_of_closed_ranks
@@ -166,6 +168,11 @@ def await_keepers(run: Run) -> Replies:
     ):
         time.sleep(0.1)
     return replies
+
+
+def noted_orders(directory: Path) -> list[Forgetting]:
+    """The orders to forget that the command and ranks have left, whether a leader has taken them or not."""
+    return read_notes(directory) + orders_of(all_calls(directory))
 
 
 class Source:
@@ -376,8 +383,7 @@ class Source:
         return read_overruns(self._run.directory)
 
     def orders_to_forget(self) -> list[Forgetting]:
-        """The command's, whether a leader has taken them or not."""
-        return read_notes(self._run.directory)
+        return noted_orders(self._run.directory)
 
     def traces(self) -> dict[int, str]:
         return traced_feeders(self._run.directory)

@@ -33,6 +33,7 @@ from headrace.producer.errands import (
 )
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
+from headrace.producer.histories import histories_of
 from headrace.producer.rank import Rank
 from headrace.producer.receipt import BoxReceipts, Receipt
 from headrace.producer.share import RingShare
@@ -52,6 +53,7 @@ from headrace.ring.layout import (
     Geometry,
     RelayedEntry,
 )
+from headrace.ring.lost_calls import leave_calls
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import LIMIT_US, note_overrun
 from headrace.ring.unread import describe_ring, folder_of_node, name_of_ring
@@ -168,7 +170,9 @@ class Producer:
             opened.config, rank, self._memory, geometry, self._stopwatch, Random(), remind, share.most_bytes
         )
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
-        self._rank.writer.note_start(start)
+        self._rank.writer.note_start(start, time.time())
+        self._rank.go_on_from(histories_of((self._directory, opened.config.run.id, rank, start)))
+        self._leave_calls = partial(leave_calls, opened, node)
         self._leave_ending = partial(leave_ending, opened, node)
         name = name_of_ring(rank, self._rank.writer.last_words.opened_ns)
         self._note = UnreadNote(folder_of_node(opened, node) / name, self._rank.writer)
@@ -382,6 +386,7 @@ class Producer:
             self._share.show()
             feeder = self._rank.writer.feeder
             if not (self._doorbell.ring() and feeder):
+                self._note_calls()
                 self._note_unread_puts(puts, feeder)
             elif self._note.text:
                 self._note.set(b"", feeder)
@@ -404,6 +409,12 @@ class Producer:
         if self._note.set(self._describe_ring(), feeder):
             await_errands(min(ERRAND_S - spent_s, self._rank.budget.left_s / 8))
         self._noting = step, spent_s + time.monotonic() - began
+
+    def _note_calls(self) -> None:
+        """Those of `forget` that would be lost with the ring."""
+        if calls := self._rank.writer.take_unfiled_calls():
+            start_errand(partial(self._leave_calls, calls))
+            await_errands(min(ERRAND_S, self._rank.budget.left_s / 8))
 
     def _describe_ring(self) -> bytes:
         nbytes = self._doorbell.resident_bytes if self._doorbell.is_connected else 0
@@ -438,7 +449,8 @@ class Producer:
         """
         self._stopwatch.start()
         self._rank.forget(first, last)
-        self._doorbell.ring()
+        if not (self._doorbell.ring() and self._rank.writer.is_taken):
+            self._note_calls()
         self._rank.spend()
 
     def close(self) -> None:
@@ -462,6 +474,7 @@ class Producer:
             writer = self._rank.writer
             if not self._busy:
                 writer.publish_forget()
+            self._note_calls()
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             self._last_serial = writer.published

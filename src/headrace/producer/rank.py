@@ -27,6 +27,7 @@ from headrace.producer.budget import BRIEF_S, UNTIMED_COUNTING_S, UNTIMED_S, Sto
 from headrace.producer.chains import Chains
 from headrace.producer.draws import Asked, Draws, KindDraws
 from headrace.producer.gather import Fields
+from headrace.producer.histories import Histories
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds, Known
 from headrace.producer.outline import Outline, has_plain_origin
 from headrace.producer.receipt import RING_FULL, Put, Receipt
@@ -81,6 +82,10 @@ class Rank:
     def chains(self) -> Chains:
         return self._room.chains
 
+    def go_on_from(self, histories: Histories) -> None:
+        """Those of the rank's earlier Producers in this process."""
+        self._box_copier.histories = histories
+
     def declare(self, kind: str, declaration: Declaration) -> None:
         self.kinds.declare(kind, declaration)
 
@@ -119,20 +124,26 @@ class Rank:
         is_again, self.arguments.part = step == self._forgotten_step, ""
         if (self.kinds.has_ids or "part" in values) and not layout:
             is_part_again, values = self.arguments.heed_part(step, kind, values)
-            is_again |= is_part_again
-        extras = NO_EXTRAS
-        if self.kinds.says_more:
-            extras, values = self.arguments.split_extras(step, kind, values)
-        is_first = is_again or step != self.step
-        is_among_many = not is_first and self.budget.puts >= FIRST_PUTS
-        if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began, extras)):
-            return receipt
-        kind, fields, box, is_read = self.arguments.check(step, kind, values, layout, began, is_first)
-        counts: Sequence[int] = ()  # of its samples, by class
-        if extras.weight is not None and isinstance(fields, Whole) and fields.count:
-            fields.weigh(classes := classes_of(fields.cut, extras.weight, fields.origin, fields.sizes, step))
-            counts = np.bincount(classes).tolist()
-        known = self.kinds.learn(kind, fields.schema)
+            is_again |= is_part_again or self._repeats_refused(step, kind)
+        try:
+            extras = NO_EXTRAS
+            if self.kinds.says_more:
+                extras, values = self.arguments.split_extras(step, kind, values)
+            is_first = is_again or step != self.step
+            is_among_many = not is_first and self.budget.puts >= FIRST_PUTS
+            if is_among_many and (receipt := self._drop_quickly(step, kind, values, layout, began, extras)):
+                return receipt
+            kind, fields, box, is_read = self.arguments.check(step, kind, values, layout, began, is_first)
+            counts: Sequence[int] = ()  # of its samples, by class
+            if extras.weight is not None and isinstance(fields, Whole) and fields.count:
+                fields.weigh(
+                    classes := classes_of(fields.cut, extras.weight, fields.origin, fields.sizes, step)
+                )
+                counts = np.bincount(classes).tolist()
+            known = self.kinds.learn(kind, fields.schema)
+        except (ValueError, TypeError):
+            self._note_refusal(step, kind, is_again)
+            raise
 
         # The arguments are good. Nothing above has changed what a later put may do.
         self.writer.begin()
@@ -166,6 +177,19 @@ class Rank:
             )
         return receipt
 
+    def _repeats_refused(self, step: int, kind: str | None) -> bool:
+        if not (self.arguments.part and step == self.step):
+            return False
+        history = self._box_copier.histories.get(DEFAULT_KIND if kind is None else kind)
+        return history is not None and history.repeats_refused(step, self.arguments.part)
+
+    def _note_refusal(self, step: int, kind: str | None, is_again: bool) -> None:
+        kind = DEFAULT_KIND if kind is None else kind
+        cut = self.kinds.declared.get(kind, UNDECLARED).cut if isinstance(kind, str) else None
+        if cut and cut.domain and 0 <= step < 1 << 63:
+            is_first = is_again or not self._box_copier.has_put(kind, self.incarnation, step)
+            self._box_copier.histories[kind].note_refusal(step, self.arguments.part, is_first)
+
     def _spare_s(self, is_target: bool) -> float:
         return self.budget.spare_s() - (0.0 if is_target else self._room.chains.due.seconds)
 
@@ -176,7 +200,7 @@ class Rank:
             self.budget.next_step()
             self.stopwatch.next_step()
             if is_again or step < self.step:
-                self.incarnation, self._room.chains = self.incarnation + 1, Chains()  # see `forget`
+                self.incarnation, self._room.chains = self.incarnation + 1, Chains()  # see layout.attempt_of
         self.step = self.arguments.step = step
         self.arguments.boxes, self._forgotten_step = set(), NO_STEP
         self._room.begin_step(step)
@@ -207,7 +231,7 @@ class Rank:
         if draws.is_common:
             self.arguments.boxes.update((f"{box} {kind}", self.arguments.part))
             wanted, allowed, put.odds, put.box = self._box_copier.decide(
-                id, draws, outline, put.keep_share, counts
+                id, draws, outline, put.keep_share, self.arguments.part, counts
             )
             put.is_target = True
             if not put.is_stale:
@@ -363,7 +387,9 @@ class Rank:
             PutId(self.rank, self.incarnation, step, kind, samples, first),
             writer.keep_rate * known.weight,
         )
-        self._box_copier.decide(id, draws, Outline(samples, nbytes, *outline[2:]), min(1.0, keep_share))
+        self._box_copier.decide(
+            id, draws, Outline(samples, nbytes, *outline[2:]), min(1.0, keep_share), self.arguments.part
+        )
         self._box_copier.note_no_slot(id, outline)
         receipt = self._count(step, kind, first, samples, cut)
         writer.end()
@@ -416,7 +442,7 @@ class Rank:
         self.writer.note_blocked(budget.spent_s + budget.excused_s, watch.waited_s, watch.idle_s, self.step)
 
     def forget(self, first: int, last: int) -> None:
-        """The entry speaks for the earlier incarnations too, which are the numbers just below."""
+        """The entry speaks for the rank's earlier attempts too."""
         if (first := checked_step(first)) > (last := checked_step(last)):
             raise ValueError(f"Give the first step before the last, not {first} and {last}.")
         step = NO_STEP if self.step is None else self.step

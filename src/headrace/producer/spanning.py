@@ -33,12 +33,12 @@ samples are kept only if it begins a window and is copied. The feeder works `cha
 `cover`. The cover is 0, and the reason `ring_full`, if `1 + K` of the kind's last step would not fit in the
 ring: in bytes, or at two slots a put in three quarters of its slots.
 
-**Rewinds.** Each kind counts how often it has been put at an earlier step than its last, or at the same step
-in another incarnation. No step is awaited after a new incarnation.
+**Rewinds.** A kind begins a history (histories.py) when it is put at an earlier step than its last, or at the
+same step in another incarnation. No step is awaited after a new incarnation.
 
 **Entry.** One for each put, also with no box. `samples` are those that it owns, `nbytes` the bytes of the
 box's cells *without ghosts* and of its particles (0 for no box), `keep_share` is `share`, `odds` is `cover`,
-and `box` the count of rewinds.
+and `box` the name of its history.
 A copied box has one chunk as whole.py writes it, with priorities 0 to `kept`. Any other box has
 a chunk of no priorities with the first `16 * axes` bytes of that, its sizes and origin, if there is room.
 Once the run has stopped nothing is copied, `wanted` is `samples`, and the reason is `run_ended`.
@@ -57,6 +57,7 @@ from headrace.core.settings.config import Config
 from headrace.core.stored.records import Reason
 from headrace.producer.copier import Copier
 from headrace.producer.draws import Draws, KindDraws
+from headrace.producer.histories import Histories, History
 from headrace.producer.outline import Outline
 from headrace.producer.whole import Whole
 from headrace.ring import anchors
@@ -72,7 +73,6 @@ _FLOAT32 = struct.Struct("<f")
 class _KindSoFar:
     incarnation: int = 0  # of its last put
     step: int = -1  # likewise
-    rewinds: int = 0
     puts: int = 0  # in that step
     nbytes: int = 0  # likewise
     fits: bool = True  # whether a window of the step before would
@@ -101,15 +101,26 @@ class BoxCopier:
         self._seed, self._member = config.run.seed, config.simulation.member_of(rank)
         self._writer, self._copier, self._draws = writer, copier, draws
         self._kinds: defaultdict[str, _KindSoFar] = defaultdict(_KindSoFar)
+        self.histories: Histories = defaultdict(History)
+
+    def has_put(self, kind: str, incarnation: int, step: int) -> bool:
+        so_far = self._kinds.get(kind)
+        return so_far is not None and (so_far.incarnation, so_far.step) == (incarnation, step)
 
     def decide(
-        self, put: PutId, draws: KindDraws, outline: Outline, share: float, counts: Sequence[int] = ()
+        self,
+        put: PutId,
+        draws: KindDraws,
+        outline: Outline,
+        share: float,
+        part: str,
+        counts: Sequence[int] = (),
     ) -> tuple[int, int, float, int]:
-        """For every put. Returns the priorities that are wanted and allowed, its cover, and its rewinds."""
-        kind, cut = self._kinds[put.kind], draws.cut
+        """For every put. Returns the priorities that are wanted and allowed, its cover, and its history."""
+        kind, history, cut = self._kinds[put.kind], self.histories[put.kind], draws.cut
         assert cut
         if put.step != kind.step or put.incarnation != kind.incarnation:
-            kind.rewinds += put.step <= kind.step
+            history.note_put(put.step, part)
             if kind.awaited:
                 goes_on = put.incarnation == kind.incarnation
                 kind.awaited = {step for step in kind.awaited if goes_on and step >= put.step}
@@ -134,11 +145,11 @@ class BoxCopier:
             cover, copied, draws.reason = 0.0, 0.0, Reason.RING_FULL
         self._draws.ask(draws, outline, copied, 1)
         if draw >= cover:
-            return wanted, 0, cover, kind.rewinds
+            return wanted, 0, cover, history.name
         kind.awaited.update(
             range(put.step, put.step + 1 + cut.later_steps * cut.target_after, cut.target_after or 1)
         )
-        return wanted, wanted, cover, kind.rewinds
+        return wanted, wanted, cover, history.name
 
     def note_no_slot(self, put: PutId, outline: Outline) -> None:
         """After `decide`, for a put that is only counted."""

@@ -559,4 +559,6 @@ def read_recipe(schema: bytes) -> Recipe | None:
     plain = encode_schema(columns)
     schema = Declaration(attributes=attributes).schema(plain)
     halo = any(cut.halo) and tuple(size // cut.coarsen for size in cut.halo)
-    return Recipe(cut, fields, with_meaning(schema, target_after=cut.target_after, halo=halo), scalars, rows)
+    coarsen = cut.coarsen > 1 and cut.coarsen
+    schema = with_meaning(schema, target_after=cut.target_after, halo=halo, coarsen=coarsen)
+    return Recipe(cut, fields, schema, scalars, rows)

@@ -11,11 +11,12 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 import xxhash
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import Bytes
 from headrace.core.native import atomics
 from headrace.core.stored.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG9", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNGA", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES, MAX_SLOTS = 4096, 1 << 16
 LEAST_ROOM_MB, STEPS_OF_ROOM = 64, 3  # that a rank uses of its ring, if it may
@@ -34,7 +35,8 @@ WARMED = 35  # the feeder's: the bytes of data that it touched before the first 
 TALLY_ID_KINDS = 36  # the rank's: as in TallyEntry
 WORKED_US, WORKED_STEP = 37, 38  # the rank's: the most processor time that a step has taken
 ROOM = 39  # the rank's: the bytes of data that it would use just now
-UNOPENED = range(40, PAGE_BYTES // 8, 4)
+UNOPENED = range(40, PAGE_BYTES // 8 - 4, 4)
+FIRST_INCARNATION, OPENED_US = 508, 509  # the rank's. With START, they name its attempts.
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 # The feeder's again: the earliest step that it let go of before its rows were durable. See claims.py.
 UNFILED_INCARNATION, UNFILED_STEP = 33, 34
@@ -233,6 +235,13 @@ class Ring:
         at = 8 * (slot * SLOT_WORDS + BODY)
         body = bytes(self._table_bytes[at : at + layout.size])
         return kind(*layout.unpack(body)) if self.get(slot, CHECK) == _check(body, serial) else None
+
+
+def attempt_of(header: atomics.Words[int], incarnation: int) -> Attempt:
+    """A rewind adds 1 to the incarnation. A word that makes no sense counts as 0."""
+    words = header[START], header[OPENED_US], incarnation - header[FIRST_INCARNATION]
+    limits = MAX_START, 1 << 61, 1 << 61
+    return Attempt(*(word * (0 <= word <= most) for word, most in zip(words, limits, strict=True)))
 
 
 def count_unread(buffer: Any) -> tuple[int, list[TallyEntry]]:

@@ -8,6 +8,7 @@ from functools import partial
 from itertools import takewhile
 from typing import Any, Literal, NamedTuple, Protocol
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import Bytes, checksum
 from headrace.core.native import atomics
 from headrace.core.samples import MAX_COUNT
@@ -76,6 +77,7 @@ class RingReader:
         self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
         self.predecessor = 0
         self.has_read = False
+        self._attempt = 0, Attempt()  # the last that was asked for, with its incarnation
         self.capacity_bytes = len(self._ring.data)
         self._read = self._top = 0
         self._trimmed_bytes: int | None = None
@@ -321,6 +323,11 @@ class RingReader:
     def start_number(self) -> int:
         return number if 0 <= (number := self._header[ring.START]) <= ring.MAX_START else 0
 
+    def attempt_of(self, incarnation: int) -> Attempt:
+        if incarnation != self._attempt[0]:
+            self._attempt = incarnation, ring.attempt_of(self._header, incarnation)
+        return self._attempt[1]
+
     @property
     def last_active_at(self) -> float:
         """When the rank closed or, if it has not, opened."""
@@ -476,7 +483,7 @@ def _sensible(entry: Entry) -> bool:
         case TallyEntry():
             return entry.incarnation > 0 and 0 <= entry.first_step <= entry.last_step and entry.samples > 0
         case ring.ForgetEntry():
-            return entry.incarnation > 0 and 0 <= entry.first <= entry.last
+            return 0 < entry.incarnation <= 1 << 62 and 0 <= entry.first <= entry.last
         case ring.RelayedEntry():
             return (
                 entry.incarnation > 0

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from headrace.core.columns import checksum
 from headrace.core.extents import Extents
+from headrace.core.stored.forgetting import Recanted
 from headrace.ring import layout as ring
 from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
@@ -53,6 +54,7 @@ class RingWriter:
         self._header = header = self._ring.header
         header[ring.VERSION], header[ring.RANK] = ring.MAGIC, rank
         header[ring.SLOTS], header[ring.NAMES_BYTES] = geometry
+        header[ring.FIRST_INCARNATION] = incarnation
         self._ring.header_floats[ring.KEEP_RATE] = 1.0
         self.data = self._ring.data
         self.most_bytes = len(self.data)  # less, if its node turns out to have other rings
@@ -68,6 +70,10 @@ class RingWriter:
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
         self._relayed: deque[ring.RelayedEntry] = deque(maxlen=MAX_WAITING_RELAYED)
         self._forgets: deque[ring.ForgetEntry] = deque()  # that have found no slot
+        self._unfiled_forgets: deque[tuple[ring.ForgetEntry, PublishedEntry]] = (
+            deque()
+        )  # and not noted either
+        self._noted_forgets = 0  # the first so many of those that have no slot
         self._counted = (0, 0)  # the most that was seen: the feeder zeroes its samples for a moment
         self._midway = False
         self.catch_up(incarnation)
@@ -263,8 +269,28 @@ class RingWriter:
     def _publish_forgets(self) -> None:
         while self._forgets and not self._unopened and self._slots_left >= 2:
             self._publish_tally()  # which the feeder expects under the next serial
-            self._publish(self._forgets[0])
-            self._forgets.popleft()
+            published = self._publish(self._forgets[0])
+            entry = self._forgets.popleft()
+            if self._noted_forgets:
+                self._noted_forgets -= 1
+            else:
+                self._unfiled_forgets.append((entry, published))
+        self._pass_filed_forgets()
+
+    def _pass_filed_forgets(self) -> None:
+        get, unfiled = self._ring.get, self._unfiled_forgets
+        while unfiled and (first := unfiled[0][1]):
+            if get(first.slot, ring.SERIAL) == first.serial != get(first.slot, ring.SETTLED):
+                return
+            unfiled.popleft()
+
+    def take_unfiled_calls(self) -> list[Recanted]:
+        """The calls of `forget` that the ledger may lack, each only once."""
+        self._pass_filed_forgets()
+        entries = [entry for entry, _ in self._unfiled_forgets] + [*self._forgets][self._noted_forgets :]
+        self._unfiled_forgets.clear()
+        self._noted_forgets, header = len(self._forgets), self._header
+        return [Recanted(header[ring.RANK], *e, ring.attempt_of(header, e.incarnation)) for e in entries]
 
     def longest_block(self, is_worked: bool) -> tuple[int, int]:
         """The step, and its microseconds: on the processor, or else less only its waits for a core."""
@@ -282,9 +308,9 @@ class RingWriter:
         if (worked_us := int((seconds - waited_s - idle_s) * 1e6)) >= header[ring.WORKED_US]:
             header[ring.WORKED_STEP], header[ring.WORKED_US] = step, worked_us
 
-    def note_start(self, number: int) -> None:
+    def note_start(self, number: int, time_of_day: float = 0.0) -> None:
         """Before the first offer."""
-        self._header[ring.START] = number
+        self._header[ring.START], self._header[ring.OPENED_US] = number, int(time_of_day * 1e6)
 
     def note_time(self, word: int, at: float) -> None:
         """OPENED_NS before the first offer, and CLOSED_NS before `close`."""

@@ -17,10 +17,9 @@ from headrace.core.messages.past import Label
 from headrace.core.samples import Permutation, SampleId, SampleSet
 from headrace.core.settings.run import Run
 from headrace.core.stored.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches, without
-from headrace.core.stored.forget_notes import read_notes
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.meanings import Meanings, is_unstated
-from headrace.ledger.reading import read_saves
+from headrace.ledger.reading import read_log_state
 from headrace.ledger.source import Source, await_keepers
 from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in
 from headrace.trainer.batch import Placement
@@ -77,17 +76,17 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         run, use = Run.open(run_dir), Use.EVALUATION if held_out else Use.REPLAY
         folder, self._seed = Folder(run), run.config.run.seed
         try:
-            eras, saved = _survey(folder, _files(run, folder), use)
+            files, forgotten = _files(run, folder)
+            eras, saved = _survey(folder, files, use)
         except OSError as error:
             raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
-        forgotten = ForgottenSteps(read_notes(run.directory))  # since the close: it saved none of the others
         found: defaultdict[int, float] = defaultdict(float)
         for each in saved:
             found[place_of(eras, each.label.era)] += (each.hi - each.lo) * each.label.worth
         # What was saved of an era stands for all of it, each sample by its worth.
         self._eras = eras
         self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
-        saved = [each for each in saved if not forgotten.has(each.label.span.put, each.schema)]
+        saved = [e for e in saved if not forgotten.has(e.label.span.put, e.label.attempt, e.schema)]
         saved, outdated = _split_by_meaning(saved)
         partial = {place_of(eras, each.label.era) for each in outdated if each.is_of(kind)}
         own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on
@@ -149,14 +148,15 @@ def _split_by_meaning(saved: list[SavedSpan]) -> tuple[list[SavedSpan], list[Sav
     return latest, outdated
 
 
-def _files(run: Run, folder: Folder) -> list[tuple[FileName, Path]]:
-    """Those that the run's record names, the latest first."""
+def _files(run: Run, folder: Folder) -> tuple[list[tuple[FileName, Path]], ForgottenSteps]:
+    """Those that the run's record names, the latest first; and the steps that it has forgotten."""
     # The keepers that answer for a copy may be the original's, so a close on its own disks comes first.
     source = Source(run, Replies(None, []))
     if not source.pointer or source.pointer.close is None or source.doubts():
         source = Source(run, await_keepers(run))
+    log_state = source.follow(read_log_state)
     if source.pointer:
-        saves = source.follow(read_saves)
+        saves = log_state.past.saves
         for doubt in source.doubts():
             warn(doubt, stacklevel=3)
     else:  # as on a training node, with no keeper's directory
@@ -172,7 +172,7 @@ def _files(run: Run, folder: Folder) -> list[tuple[FileName, Path]]:
         for save, name in found
         if name.stager not in save.drawn
         for path in folder.copies(save, name)
-    ]
+    ], ForgottenSteps(log_state.forgetting.orders)
 
 
 def _survey(

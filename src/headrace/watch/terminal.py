@@ -12,7 +12,8 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from headrace.core.stored.eras import describe_scored, describe_steps
+from headrace.core.stored.eras import describe_scored
+from headrace.core.stored.forgetting import describe_listed
 from headrace.core.stored.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
@@ -124,7 +125,7 @@ def _rewinds(seen: Overview) -> Iterator[Text]:
 
 
 def _forgotten(seen: Overview) -> Iterator[Text]:
-    yield Text(f"steps {describe_steps(seen['forgotten_steps'])}")
+    yield Text(f"steps {describe_listed(seen)}")
 
 
 def _members(seen: Overview) -> Iterator[Text]:

@@ -17,7 +17,7 @@ class BoxHistory(Struct, frozen=True, array_like=True):
 
     member: Natural
     start: Natural  # HEADRACE_START
-    rewinds: int  # how often the kind has gone back
+    rewinds: int  # names where the kind last went back to: see producer/histories.py
     kind: str
     recipe: int  # a checksum of its declaration and fields
 

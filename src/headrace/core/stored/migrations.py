@@ -31,6 +31,7 @@ from headrace.core.stored.checksums import seal_json, unseal_json
 FORMAT = 8
 UNMARKED = 5  # the format of a record that does not say
 NAMES_SAVES = 7  # the first in which a close names its saved samples, and those have each of their uses
+NOTES_REACH = 8  # the first in which the ledger says how many steps a pair or a window reaches
 COMMON_FOUNDING = 1  # which releases up to format 7 gave to every run that they resumed with none
 
 T = TypeVar("T")

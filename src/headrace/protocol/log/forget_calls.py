@@ -1,18 +1,19 @@
 """Whether the simulation's calls of `forget` have reached all that they were meant to.
 
-A call waits for nobody, so it cannot be refused. It reaches only the starts of its rank that the leader knows
-of, and may itself be lost with its ring. So the steps are *unsure* until every rank's call has come, and for
-good if some earlier start may be unknown. `status` then names the command, which reads the whole ledger.
+A call waits for nobody, so it cannot be refused, and it speaks only for its own rank. So the steps are
+*unsure* until every rank's call has come, and for good if one may have missed samples. `status` then names
+the command, which reads the whole ledger.
 """
 
 from typing import Any
 
 from msgspec import Struct
-from pyroaring import BitMap
+from pyroaring import BitMap, FrozenBitMap
 
-from headrace.core.stored.forgetting import Forgetting, Recanted
+from headrace.core.attempts import Attempt
+from headrace.core.stored.forgetting import NO_RANKS, Forgetting, Recanted, pack_ranks
 
-MOST_SURE = 256  # ranges of steps that are still watched for a start that is heard of late
+MOST_CALLS = 256  # ranges of steps that are watched. The sure ones make room first.
 
 
 class ForgetCalls(Struct, array_like=True):
@@ -25,60 +26,73 @@ class ForgetCalls(Struct, array_like=True):
     number: int  # the first caller's HEADRACE_START
     callers: bytes
     awaited: bytes  # the other ranks that have had a start
-    has_missed: bool  # a start, perhaps
+    has_missed: bool  # one of the calls was not carried out
+    opened_us: int = 0  # the first caller's, as in Attempt
 
     @property
     def is_sure(self) -> bool:
-        return not (self.has_missed or BitMap.deserialize(self.awaited))
+        return not self.has_missed and self.awaited == NO_RANKS
+
+    def may_concern(self, attempt: Attempt) -> bool:
+        """Whether a rank that begins with this attempt may have had to call too."""
+        is_same_start = 0 < self.number == attempt.start
+        return is_same_start or not Attempt(self.number, self.opened_us).precedes(attempt)
 
 
 class CallBook(Struct, array_like=True):
     calls: list[ForgetCalls] = []
-    ranks: bytes = BitMap().serialize()  # that have had a start
-    lacks_starts: bool = False  # some were too many to keep, or came before any was kept
+    ranks: bytes = NO_RANKS  # that have had a start
+    lacks_starts: bool = False  # only for the calls of format 8: see former_calls.py
+    unlisted: int = 0  # unsure ones that have made room for later ones
 
-    def note_starts(self, starts: list[tuple[int, int, int]]) -> None:
-        """Each is a rank, an incarnation and a number, and is new."""
-        self.ranks = _packed(BitMap.deserialize(self.ranks) | BitMap(rank for rank, _, _ in starts))
-        for each in self.calls:
-            ranks, callers = range(*each.ranks), BitMap.deserialize(each.callers)
-            late = [(rank, n) for rank, _, n in starts if rank in ranks and not 0 < each.number < n]
-            each.awaited = _packed(
-                BitMap.deserialize(each.awaited) | BitMap(rank for rank, _ in late) - callers
+    def note_starts(self, starts: list[tuple[int, Attempt]]) -> None:
+        """Each is a rank, with the first attempt of a Producer."""
+        known = BitMap.deserialize(self.ranks)
+        if starts := [each for each in starts if each[0] not in known]:
+            self.ranks = pack_ranks(known | BitMap(rank for rank, _ in starts))
+        for each in self.calls if starts else ():
+            late = (
+                rank
+                for rank, its in starts
+                if each.ranks[0] <= rank < each.ranks[1] and each.may_concern(its)
             )
-            each.has_missed |= any(rank in callers and not 0 < n == each.number for rank, n in late)
+            if ranks := BitMap(late):
+                awaited = BitMap.deserialize(each.awaited) | ranks
+                each.awaited = pack_ranks(awaited - BitMap.deserialize(each.callers))
 
-    def has_called(self, call: Recanted) -> bool:
-        """Whether its rank is on record as having named those steps before."""
-        like = (each for each in self.calls if (each.first, each.last) == (call.first, call.last))
-        return any(call.rank in BitMap.deserialize(each.callers) for each in like)
-
-    def note_call(self, call: Recanted, number: int, size: int, is_again: bool) -> None:
+    def note_call(self, call: Recanted, size: int, is_news: bool, is_missed: bool) -> None:
         """`size` is a member's ranks, or 0. A rank that forgets more of the same steps begins a new count."""
-        member = call.rank // size if size else None
-        like = (e for e in self.calls if (e.first, e.last, e.member) == (call.first, call.last, member))
-        calls, caller = next(like, None), BitMap([call.rank])
-        if calls is None or is_again:
-            ranks = (0, 1 << 31) if member is None else (member * size, (member + 1) * size)
-            awaited = BitMap.deserialize(self.ranks)
-            awaited.remove_range(0, ranks[0])
-            awaited.remove_range(ranks[1], 1 << 32)
-            sure = [each for each in self.calls if each.is_sure][: 1 - MOST_SURE]
-            self.calls = [each for each in self.calls if each is not calls and each not in sure]
-            calls = ForgetCalls(
-                call.first, call.last, member, ranks, number, _packed(caller), _packed(awaited), False
-            )
-            self.calls.append(calls)
-        calls.callers = _packed(BitMap.deserialize(calls.callers) | caller)
-        calls.awaited = _packed(BitMap.deserialize(calls.awaited) - caller)
-        calls.has_missed |= self.lacks_starts
+        member, caller = call.rank // size if size else None, BitMap([call.rank])
+        named = call.first, call.last, member
+        calls = next((e for e in reversed(self.calls) if (e.first, e.last, e.member) == named), None)
+        if calls is None and not is_news:  # it was counted long ago
+            return
+        if calls is None or (is_news and call.rank in BitMap.deserialize(calls.callers)):
+            self.calls = [each for each in self.calls if each is not calls]
+            calls = self._begin(call, member, size)
+        calls.callers = pack_ranks(BitMap.deserialize(calls.callers) | caller)
+        calls.awaited = pack_ranks(BitMap.deserialize(calls.awaited) - caller)
+        calls.has_missed |= is_missed
+
+    def _begin(self, call: Recanted, member: int | None, size: int) -> ForgetCalls:
+        while len(self.calls) >= MOST_CALLS:
+            oldest = next((at for at, each in enumerate(self.calls) if each.is_sure), 0)
+            self.unlisted += not self.calls.pop(oldest).is_sure
+        ranks = (0, 1 << 31) if member is None else (member * size, (member + 1) * size)
+        awaited, attempt = BitMap.deserialize(self.ranks), call.attempt or Attempt()
+        awaited.remove_range(0, ranks[0])
+        awaited.remove_range(ranks[1], 1 << 32)
+        counts = NO_RANKS, pack_ranks(awaited), False, attempt.opened_us
+        self.calls.append(calls := ForgetCalls(call.first, call.last, member, ranks, attempt.start, *counts))
+        return calls
 
     def covered_by(self, command: Forgetting) -> list[ForgetCalls]:
+        named = FrozenBitMap.deserialize(command.ranks) or [rank for rank, _, _ in command.lives]
         return [
             each
             for each in self.calls
             if command.first <= each.first and each.last <= command.last
-            if any(rank in range(*each.ranks) for rank, _, _ in command.lives[:1])
+            if named and named[0] in range(*each.ranks)
         ]
 
     def note_command(self, command: Forgetting) -> None:
@@ -90,10 +104,5 @@ class CallBook(Struct, array_like=True):
         self.calls = [each for each in self.calls if not each.is_sure]
 
     def figures(self) -> dict[str, Any]:
-        unsure = (each for each in self.calls if not each.is_sure)
-        return {"unsure_forgets": [{"member": e.member, "steps": [e.first, e.last]} for e in unsure]}
-
-
-def _packed(ranks: BitMap) -> bytes:
-    ranks.run_optimize()
-    return ranks.serialize()
+        unsure = [{"member": e.member, "steps": [e.first, e.last]} for e in self.calls if not e.is_sure]
+        return {"unsure_forgets": unsure, "unlisted_unsure_forgets": self.unlisted}

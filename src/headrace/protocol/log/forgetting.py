@@ -1,24 +1,29 @@
 """The leader's record of rewinds, and of the steps that are to be forgotten (core/stored/forgetting.py).
 
 Both are part of the log state, so they outlive leaders and jobs. A rewind is only shown: after a crash its
-steps were sound. Forgetting takes an order from the user, or a call in the simulation. That call speaks for
-all that its rank has put, in earlier starts too, so the book remembers each start's first incarnation.
+steps were sound. Forgetting takes an order from the user, or a call in the simulation. Ranks that make the
+same call share one order, and an order gives way to a later one that says as much.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, msgpack
+from msgspec.structs import replace
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import checksum
-from headrace.core.stored.eras import united
-from headrace.core.stored.forgetting import MOST_REWINDS, Forgetting, LifeNews, Lives, Recanted
+from headrace.core.stored.eras import MOST_RANGES, united
+from headrace.core.stored.forgetting import Forgetting, LifeNews, Recanted, pack_ranks, unpack_ranks
 from headrace.core.stored.records import EventBatch
 from headrace.protocol.log.forget_calls import CallBook
+from headrace.protocol.log.former_calls import former_orders, with_starts
+from headrace.protocol.log.openings import Openings
 
-START = np.dtype([("rank", "<i4"), ("incarnation", "<i8"), ("number", "<i8")])
-MOST_STARTS = 1 << 16
 MOST_SHOWN, MOST_MEMBERS = 16, 256
+MOST_BYTES = 2 << 20  # of orders, beyond which a call that needs a new one is reported as unsure
+ORDER_BYTES = 48  # beside its ranks
+MOST_COMPARED = 64  # for a call, of the latest orders that end at the same step
 
 
 class RewindBook(Struct, array_like=True):
@@ -56,76 +61,131 @@ class RewindBook(Struct, array_like=True):
 
 
 class ForgettingBook(Struct, array_like=True):
-    orders: list[Forgetting] = field(default_factory=list)  # one for each range of steps
-    edition: int = 0  # names those. It is 0 while there is none.
+    listed: list[Forgetting] = field(default_factory=list)  # those that list incarnations, one for each range
+    edition: int = 0  # names the orders. It is 0 while there is none.
     filed_by: int = 0  # the segment that has the latest
-    starts: bytes = b""  # an array of START, oldest first
+    starts: bytes = b""  # as in former_calls.py, until a start of a later format
     calls: CallBook = field(default_factory=CallBook)
+    by_last: dict[int, list[Forgetting]] = field(
+        default_factory=dict
+    )  # the other orders, by their last steps
+    nbytes: int = 0  # of those
+    openings: Openings = field(default_factory=Openings)
+
+    @property
+    def orders(self) -> list[Forgetting]:
+        return [*self.listed, *(order for like in self.by_last.values() for order in like)]
 
     def lacks(self, order: Forgetting) -> bool:
-        return not set(order.lives) <= set(self._like(order).lives)
-
-    def add(self, order: Forgetting, segment: int) -> None:
         if order.packed:
-            like = self._like(order)
-            others = [each for each in self.orders if each is not like]
-            self.orders = [*others, Forgetting(order.first, order.last, like.packed + order.packed)]
-            said = b"%d %d %d" % (self.edition, order.first, order.last)
-            self.edition, self.filed_by = (checksum(said, order.packed) >> 2) + 1, segment
+            return not set(order.lives) <= set(self._listed_like(order).lives)
+        return self._news_in(order, None) is not None
 
-    def obey(self, command: Forgetting, segment: int) -> None:
-        """The user's order, which has been worked out from the whole ledger."""
-        self.add(command, segment)
-        self.calls.note_command(command)
+    def needs(self, order: Forgetting) -> bool:
+        """Whether obeying it would change anything."""
+        return self.lacks(order) or bool(self.calls.covered_by(order))
 
-    def _like(self, order: Forgetting) -> Forgetting:
-        like = (each for each in self.orders if (each.first, each.last) == (order.first, order.last))
-        return next(like, Forgetting(order.first, order.last, b""))
+    def obey(self, order: Forgetting, segment: int) -> None:
+        """One that has been worked out elsewhere: by the command, from notes, or in another run."""
+        if order.packed:
+            self._add_listed(order, segment)
+        elif news := self._news_in(order, None):
+            self._add(news, segment)
+        self.calls.note_command(order)
 
     def enter(self, news: LifeNews, segment: int, size: int = 0) -> None:
         """`size` is the ranks of a member, in an ensemble."""
         if news.starts:
-            self._enter_starts(news.starts)
+            self.starts = with_starts(self.starts, news.starts)
+            self.calls.note_starts([(rank, Attempt(number)) for rank, _, number in news.starts])
+        if news.openings:
+            self.starts = b""
+            self.calls.note_starts(news.openings)
+        for rank, attempt in news.openings:
+            self.openings.note(rank, attempt)
         for call in (call for call in news.recanted if call.first <= call.last):
-            lives, number = self._lives_before(call)
-            orders = [Forgetting.of(call.first, call.last, lives)]
-            # The caller's own life may yet put the other steps, and soundly.
-            if call.first <= (last := min(call.last, call.step)):
-                own = call.rank, call.incarnation, call.incarnation
-                orders.append(Forgetting.of(call.first, last, [own]))
-            is_again = self.calls.has_called(call) and any(map(self.lacks, orders))
-            self.calls.note_call(call, number, size, is_again)
-            for order in orders:
-                self.add(order, segment)
+            edition, is_missed = self.edition, not self._enter_call(call, segment)
+            self.calls.note_call(call, size, is_missed or edition != self.edition, is_missed)
 
-    def _enter_starts(self, starts: list[tuple[int, int, int]]) -> None:
-        """A feeder's heir tells of its rings again."""
-        if self.calls.calls:
-            kept = np.frombuffer(self.starts, START)
-            is_near = (kept["rank"] >= min(starts)[0]) & (kept["rank"] <= max(starts)[0])
-            known = set(kept[is_near].tolist())
-            starts = [each for each in starts if each not in known]
-        self.calls.note_starts(starts)
-        table = self.starts + np.array(starts, START).tobytes()
-        self.starts = table[-MOST_STARTS * START.itemsize :]
-        self.calls.lacks_starts |= len(self.starts) < len(table)
+    def _enter_call(self, call: Recanted, segment: int) -> bool:
+        """Returns whether it is carried out in full."""
+        if call.attempt is None:
+            for order in former_orders(self.starts, call):
+                self._add_listed(order, segment)
+            return not self.calls.lacks_starts
+        has_room = self.nbytes < MOST_BYTES
+        for news in filter(None, [self._news_in(order, MOST_COMPARED) for order in call.orders()]):
+            if not (shared := self._shared(news)) and not has_room:
+                return False
+            self._add(shared or news, segment)
+        return not self.openings.may_miss(call.attempt)
 
-    def _lives_before(self, call: Recanted) -> tuple[list[Lives], int]:
-        """Also the number of the caller's start.
+    def _news_in(self, order: Forgetting, most: int | None) -> Forgetting | None:
+        """What is left of it, without the last steps that others have already."""
+        while True:
+            like = self.by_last.get(order.last, [])[-most if most else 0 :]
+            if (first := min((each.first for each in like if each.takes_in(order)), default=None)) is None:
+                return order
+            if first <= order.first:
+                return None
+            order = replace(order, last=first - 1)
 
-        Starts are in order by their numbers or, where those do not tell, as they were heard of.
-        """
-        table = np.frombuffer(self.starts, START)
-        starts = table[table["rank"] == call.rank].tolist()
-        own = (at for at, each in enumerate(starts) if 0 <= call.incarnation - each[1] < MOST_REWINDS)
-        place = next(own, len(starts))
-        _, first, number = starts[place] if place < len(starts) else (0, call.incarnation - MOST_REWINDS, 0)
-        return [
-            (rank, began, began + MOST_REWINDS - 1)
-            for at, (rank, began, its) in enumerate(starts)
-            if (its < number if its and number and its != number else at < place)
-        ] + [(call.rank, first, call.incarnation - 1)] * (first < call.incarnation), number
+    def _shared(self, order: Forgetting) -> Forgetting | None:
+        """With the other ranks that have made the same call."""
+        ours = order.before
+        for each in reversed(self.by_last.get(order.last, [])[-MOST_COMPARED:]):
+            is_same = each.is_call and (each.first, each.before.rewinds) == (order.first, ours.rewinds)
+            if is_same and self.openings.are_together(each.before, ours):
+                return replace(
+                    order,
+                    ranks=pack_ranks(unpack_ranks(each.ranks) | unpack_ranks(order.ranks)),
+                    before=replace(ours, opened_us=min(ours.opened_us, each.before.opened_us)),
+                    opened_by_us=max(order.opened_by_us, each.opened_by_us),
+                )
+        return None
+
+    def _add(self, order: Forgetting, segment: int) -> None:
+        """Those that it takes in keep only their earlier steps, so that open-ended ones do not overlap."""
+        like = self.by_last.setdefault(order.last, [])
+        for each in [each for each in like[-MOST_COMPARED:] if order.takes_in(each)]:
+            like.remove(each)
+            if each.first < order.first:
+                self.by_last.setdefault(order.first - 1, []).append(replace(each, last=order.first - 1))
+            else:
+                self.nbytes -= ORDER_BYTES + len(each.ranks)
+        like.append(order)
+        self.nbytes += ORDER_BYTES + len(order.ranks)
+        self._renew(order, segment)
+
+    def _add_listed(self, order: Forgetting, segment: int) -> None:
+        if self.lacks(order):
+            like = self._listed_like(order)
+            others = [each for each in self.listed if each is not like]
+            self.listed = [*others, replace(like, packed=like.packed + order.packed)]
+            self._renew(order, segment)
+
+    def _listed_like(self, order: Forgetting) -> Forgetting:
+        like = (each for each in self.listed if (each.first, each.last) == (order.first, order.last))
+        return next(like, Forgetting(order.first, order.last))
+
+    def _renew(self, order: Forgetting, segment: int) -> None:
+        self.edition, self.filed_by = (checksum(msgpack.encode((self.edition, order))) >> 2) + 1, segment
 
     def figures(self) -> dict[str, Any]:
-        steps = united((each.first, each.last) for each in self.orders)
-        return {"forgotten_steps": [list(each) for each in steps]} | self.calls.figures()
+        orders = self.orders
+        steps = united(((each.first, each.last) for each in orders), most=len(orders))
+        return {
+            "forgotten_steps": [list(each) for each in steps[-MOST_RANGES:]],
+            "unlisted_forgotten_steps": max(0, len(steps) - MOST_RANGES),
+        } | self.calls.figures()
+
+
+def orders_of(calls: Iterable[Recanted]) -> list[Forgetting]:
+    """For calls that are known only from notes."""
+    book, calls = ForgettingBook(), sorted(calls, key=lambda call: (call.attempt or Attempt()).opened_us)
+    known = set[tuple[int, Attempt]]()
+    for call in calls:
+        opening = call.rank, replace(call.attempt or Attempt(), rewinds=0)
+        book.enter(LifeNews(recanted=[call], openings=[] if opening in known else [opening]), 0)
+        known.add(opening)
+    return book.orders

@@ -40,6 +40,10 @@ MOST_REPLACED_SAVES = 8  # each close tries again to delete so many
 LEAST_SAVE_S = 5.0  # even past a stop's deadline, which launchers set well before their own
 
 
+def _key(era: Era, use: Use) -> int:
+    return era.number * len(Use) + use
+
+
 class Chronicle(Struct, array_like=True):
     eras: list[Era] = field(default_factory=list)
     begun_in: list[tuple[int, int]] = field(default_factory=list)  # each one's job and term
@@ -62,7 +66,10 @@ class Chronicle(Struct, array_like=True):
     left_out: tuple[LeftOut, ...] = ()  # of eras that are not forgotten whole
     missing: tuple[Portion, ...] = ()  # as in Past
     misfits: tuple[str, ...] = ()  # this job's latest, as in EventBatch
-    counted_out: dict[int, int] = field(default_factory=dict)  # by era and use: see `_count_out`
+    # Both by era and use. The edition at which saved samples last showed its forgotten share; and how many
+    # have been taken off its count since the last whole save, which is the count that such a share is of.
+    judged_at: dict[int, int] = field(default_factory=dict)
+    gone: dict[int, int] = field(default_factory=dict)
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -148,6 +155,10 @@ class Chronicle(Struct, array_like=True):
         del self.begun_in[at]
         self.held_out[first.number] = gathered(self._held_out_in(first) + self._held_out_in(second), 1)
         self.held_out.pop(second.number, None)
+        for use in Use:
+            self.judged_at.pop(_key(second, use), None)
+            if gone := self.gone.pop(_key(second, use), 0):
+                self.gone[_key(first, use)] = self.gone.get(_key(first, use), 0) + gone
         self.eras[at] = replace(
             first,
             samples=(first.samples[0] + second.samples[0], first.samples[1] + second.samples[1]),
@@ -160,6 +171,8 @@ class Chronicle(Struct, array_like=True):
         self.next_version = version + 1
         for at in reversed(range(len(self.eras))):
             era = self.eras[at]
+            if used < 0 and (gone := self.gone.get(key := _key(era, Use.REPLAY))):  # those are off already
+                self.gone[key], used = max(0, gone + used), min(0, gone + used)
             left = max(0, era.samples[Use.REPLAY] + used)
             forgotten = era.forgotten[Use.REPLAY] and left > 0, era.forgotten[Use.EVALUATION]
             self.eras[at] = replace(era, samples=(left, era.samples[Use.EVALUATION]), forgotten=forgotten)
@@ -184,15 +197,19 @@ class Chronicle(Struct, array_like=True):
             self.misfits = tuple(dict.fromkeys(self.misfits + batch.misfits))[-MOST_TROUBLES:]
 
     def _count_out(self, forgot: Forgot) -> None:
-        """Every stager that loads the files finds the same, so only the first word of that counts."""
+        """A stager that sweeps tells of its own part. One that loads the files tells the share of the whole
+        that is forgotten, whatever has been told before, so its word replaces the earlier ones."""
         era = self.eras[at := place_of(self.eras, forgot.era)]
-        key = era.number * len(Use) + forgot.use
-        if not (forgot.is_whole and self.counted_out.get(key) == forgot.edition):
-            used, held_out = (max(0, era.samples[use] - forgot.samples * (use == forgot.use)) for use in Use)
-            self.eras[at] = replace(era, samples=(used, held_out))
-            numbers = {each.number for each in self.eras}
-            self.counted_out = {k: n for k, n in self.counted_out.items() if k // len(Use) in numbers}
-            self.counted_out[key] = forgot.edition
+        key, left = _key(era, forgot.use), era.samples[forgot.use]
+        if self.judged_at.get(key) == forgot.edition:
+            return
+        gone, more = self.gone.get(key, 0), forgot.samples
+        if forgot.is_whole:
+            self.judged_at[key] = forgot.edition
+            more = round((left + gone) * more / forgot.among) - gone if forgot.among else more
+        more = min(left, max(0, more))
+        used, held_out = (era.samples[use] - more * (use == forgot.use) for use in Use)
+        self.eras[at], self.gone[key] = replace(era, samples=(used, held_out)), gone + more
 
     def _note_trouble(self, text: str) -> None:
         others = [each for each in self.troubles if each[1] != text]
@@ -252,7 +269,7 @@ class Chronicle(Struct, array_like=True):
                     f"{unsaved} of {len(present)} stager(s) made no whole save of their samples."
                 )
         elif self.files:
-            self.saved_job = self.job
+            self.saved_job, self.gone = self.job, {}
             self._replace_saves(list(words.values()))
         if self.files or silent:
             places = Counter(each.place for each in words.values())

@@ -120,7 +120,9 @@ def _pieces(choices: list[Excerpt], is_save: bool) -> Iterator[Piece]:
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
             if is_save or count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
-                label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load)
+                label = Label(
+                    draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load, block.attempt
+                )
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
 
 

@@ -92,7 +92,7 @@ class Heir:
         data[:] = columns.data
         block = StoredBlock(span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, 0.0, [])
         block.seen, block.era, block.used_in = new, label.era, label.used_in
-        block.used, block.stands_for = 1, 1 / label.chance
+        block.used, block.stands_for, block.attempt = 1, 1 / label.chance, label.attempt
         block.is_carried, block.is_bequeathed = is_carried, is_original
         block.worth, block.load = label.worth or 1.0, label.load
         block.worth /= self._units.get(label.era, 1.0) if is_used else 1.0

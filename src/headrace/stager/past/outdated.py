@@ -93,8 +93,8 @@ class OutdatedSamples:
         if kind not in self._named_kinds:
             self._named_kinds.add(kind)
             self._complain(
-                f"Saved samples of {kind!r} are left out while no fresh one has their `target_after` and "
-                "`halo`. To train on both, declare the new ones with other `attributes`."
+                f"Saved samples of {kind!r} are left out while no fresh one has their `target_after`, "
+                "`halo` and `coarsen`. To train on both, declare the new ones with other `attributes`."
             )
         return None
 

@@ -23,6 +23,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
@@ -161,7 +162,9 @@ class EvalBuffer:
         lent = self._lent.get(session)
         return lent is not None and lent.is_void and lent.version >= session.replica.version
 
-    def claim(self, span: Span, columns: Columns, chance: float = 1.0) -> bool:
+    def claim(
+        self, span: Span, columns: Columns, chance: float = 1.0, attempt: Attempt | None = None
+    ) -> bool:
         """Take the block if it is held out, and say whether it was."""
         if span.put not in self._holdout:
             return False
@@ -172,7 +175,7 @@ class EvalBuffer:
         era = self.reservoir.eras[-1].number
         view.event_buffer.note_held_out(era, span, view.config.simulation.member_of(span.put.rank))
         block = StoredBlock(span, columns, 0, 0.0, 0.0, 0.0, [], used=1, stands_for=1 / chance)
-        block.luck = self.reservoir.key_for(block)
+        block.luck, block.attempt = self.reservoir.key_for(block), attempt
         self.reservoir.note_seen(block, 0, len(span), era)
         self.reservoir.shrink()
         return True

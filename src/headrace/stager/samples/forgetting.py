@@ -6,6 +6,7 @@ It tells the leader of the edition only once no trainer at work here can still u
 """
 
 from headrace.core.messages.assignment import SampleOrders
+from headrace.core.stored.eras import place_of
 from headrace.core.stored.forgetting import Forgot, ForgottenSteps
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
@@ -40,7 +41,10 @@ class Forgetter:
 
     def _count_out(self, reservoir: Reservoir, gone: list[tuple[int, int]], is_whole: bool) -> None:
         for era, samples in gone:
-            self._view.event_buffer.note_forgotten(Forgot(era, reservoir.use, samples, self._swept, is_whole))
+            among = reservoir.weight(place_of(reservoir.eras, era))
+            self._view.event_buffer.note_forgotten(
+                Forgot(era, reservoir.use, samples, self._swept, is_whole, among)
+            )
 
     def edition(self) -> int:
         """As in SampleStatus."""

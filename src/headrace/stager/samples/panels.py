@@ -139,4 +139,5 @@ class Panels:
             at += len(piece)
         luck = self._view.host.random.random()
         block = StoredBlock(draw.span, Columns(columns.schema, count, data), 0, 0.0, 0.0, luck, [])
+        block.attempt = draw.block.attempt
         return Draw(block, 0, count, False)

@@ -539,16 +539,23 @@ class Shuffler:
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         nbytes, is_forgotten = (
             len(arrival.columns.data),
-            self._view.forgotten.has(block.span.put, block.schema),
+            self._view.forgotten.has(block.span.put, block.attempt, block.schema),
         )
         if is_forgotten or not self._view.make_room_for_block(nbytes):  # its sender may have more room
             event_buffer.drop(block.span, nbytes, Reason.FORGOTTEN if is_forgotten else Reason.TOO_LARGE)
             event_buffer.counts["holding"] -= len(block.span)
-        elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
+        elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance, block.attempt):
             if block.failed is not None:
                 self.buffer.note_suspect(block.span.put, block.failed)
             self.buffer.add(
-                block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths, block.weight
+                block.span,
+                arrival.columns,
+                block.hop,
+                arrival.born,
+                block.chance,
+                block.deaths,
+                block.weight,
+                block.attempt,
             )
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
@@ -609,6 +616,7 @@ class Shuffler:
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
+                block.attempt = stored.attempt
                 block.failed = self.buffer.fatal_puts.failed(stored.span.put)
                 outlet.send(
                     replace(block, chance=max(LEAST_CHANCE, draw.chance), weight=stored.put_weight), *parts

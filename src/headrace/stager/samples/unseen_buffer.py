@@ -16,6 +16,7 @@ from random import Random
 
 import numpy as np
 
+from headrace.core.attempts import Attempt
 from headrace.core.columns import Columns
 from headrace.core.messages.samples import Death
 from headrace.core.samples import PutId, Span
@@ -108,6 +109,7 @@ class UnseenBuffer:
         chance: float = 1.0,
         died: tuple[Death, ...] = (),
         put_weight: int = 1,
+        attempt: Attempt | None = None,
     ) -> None:
         put, random = span.put, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind) * put_weight
@@ -115,7 +117,7 @@ class UnseenBuffer:
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
-        block.deaths, block.put_weight = died, put_weight
+        block.deaths, block.put_weight, block.attempt = died, put_weight, attempt
         if died:
             self.fatal_puts.note_earlier_deaths(block)
         self.schemas[put.kind] = columns.schema
