@@ -1,5 +1,7 @@
 # Forgetting steps
 
+How an order names an attempt, and which attempts the command takes, have since changed: see [attempts](attempts.md).
+
 ## The problem
 
 A solver blew up at step 150, went back to 140 and ran on to 600. Its garbage was still in the last batches, the held-out loss was NaN or absurd, and `RunningNorm`'s variance was ruined.
