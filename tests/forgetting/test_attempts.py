@@ -238,3 +238,14 @@ def test_a_rank_that_the_last_start_lacks_has_no_repeat():
     plan = plan_to_forget(lives, 20, 40, False)
     assert plan.spared_ranks == [0, 1] and len(plan.orders) == 1
     assert [life for life in lives if not gone(plan.orders, life.rank, life.attempt)] == lives[-2:]
+
+
+def test_a_note_of_a_call_speaks_only_for_its_rank():
+    book = ForgettingBook()
+    for rank in range(3):
+        opens(book, rank, Attempt(2))
+    calls(book, 0, Attempt(2))
+    for rank, start, is_unsure in (0, 2, True), (1, 2, True), (2, 1, True), (2, 2, False):
+        for order in forgetting.orders_of([Recanted(rank, 1, 10, 14, 14, Attempt(start))]):
+            book.obey(order, 2)
+        assert bool(unsure(book)) == is_unsure

@@ -22,6 +22,8 @@ def test_a_call_with_no_feeder_is_reported_by_the_next(world, last, monkeypatch)
     (call,) = all_calls(world.run.directory)
     assert (call.first, call.last, call.step, call.attempt.start, call.attempt.rewinds) == (5, last, 6, 4, 1)
     world.feeder()
-    world.until(lambda: len(world.keeper.calls) == 2)  # from the note, and from the ring
+    world.until(lambda: world.keeper.calls)  # from the note
+    out.put(7, x=np.ones(3))
+    world.until(lambda: len(world.keeper.calls) == 2)  # and now from the ring
     assert world.keeper.calls == [call, call] and world.keeper.of(RankOpened)[-1].attempt == call.attempt
     out.close()

@@ -99,7 +99,7 @@ def test_the_entries_are_as_specified():
     for number, (step, (place, entry)) in enumerate(zip(steps, puts, strict=True)):
         draw = anchors.common_draw(0, 0, KIND, step)
         begun = (set() if number == 40 else begun) | ({step} if draw < 0.25 else set())
-        assert (entry.box, entry.keep_share, entry.odds) == (number >= 40, 0.125, 0.25)
+        assert (entry.box, entry.keep_share, entry.odds) == ((30 << 16 | 1) * (number >= 40), 0.125, 0.25)
         assert entry.kept == entry.wanted == entry.samples * (draw < 0.125)
         if step == 35:
             assert (entry.nbytes, entry.samples, entry.first_chunk) == (0, 0, NO_SLOT)
@@ -113,9 +113,11 @@ def test_the_entries_are_as_specified():
 
 def test_samples_of_another_resolution_mean_something_else():
     def schema(**cut):
-        rank = Nodes(1).rank(0, 0, domain=(16, 16), **cut)
+        rank = (nodes := Nodes(1)).rank(0, 0, domain=(16, 16), **cut)
         rank.put(0, KIND, {"origin": (0, 0), "u": np.ones((16, 16), "f4")})
-        return read_recipe(rank.kinds.known[KIND].schema).schema
+        reader = RingReader(nodes.feeders[0].rings[0])
+        _, (_, put) = reader.next(), reader.next()
+        return read_recipe(reader.name(put)[1]).schema
 
     fine, coarse = schema(tile=(4, 4)), schema(tile=(8, 8), coarsen=2)
     assert fine != coarse and without_meaning(fine) == without_meaning(coarse)

@@ -392,7 +392,7 @@ def test_boxes_of_another_start_or_other_fields_never_join():
             rank.close("finished")
         nodes.run(20)
         assert nodes.totals() == {"piece_missing": 3}
-        assert "the same HEADRACE_START, declaration and fields" in nodes.sentences[0]
+        assert "the same HEADRACE_START, rewinds, declaration and fields" in nodes.sentences[0]
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -27,13 +27,8 @@ def names(opener, deeds):
             {"part": int(part)} if part else {}
         )
         if deed.endswith("!"):
-            with pytest.raises(ValueError, match="weight"):
-                out.put(
-                    int(step),
-                    KIND,
-                    weight=np.full(1, np.nan),
-                    **given | {"origin": (0,), "u": np.ones(8, "f4")},
-                )
+            with pytest.raises(ValueError, match="domain"):
+                out.put(int(step), KIND, weight=1, **given | {"origin": (6,)})
             continue
         out.put(int(step), KIND, weight=1, **given)
         while reader.unread:
@@ -63,6 +58,7 @@ def test_ranks_agree_on_the_attempt(usual, odd, alike, clients, tmp_path):
     assert (names(partial(in_c, rank=2), usual), names(partial(in_c, rank=3), odd)) == (ours, theirs)
 
 
-def test_no_two_attempts_have_one_name(tmp_path):
+def test_no_two_attempts_have_one_name(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_START", "1")
     make_run(tmp_path)
     assert len(set(names(partial(Producer, tmp_path, rank=0), "70 9 open 9 8 open 8 open 0 open 0"))) == 7

@@ -8,10 +8,10 @@ the command, which reads the whole ledger.
 from typing import Any
 
 from msgspec import Struct
-from pyroaring import BitMap, FrozenBitMap
+from pyroaring import BitMap
 
 from headrace.core.attempts import Attempt
-from headrace.core.stored.forgetting import NO_RANKS, Forgetting, Recanted, pack_ranks
+from headrace.core.stored.forgetting import NO_RANKS, Forgetting, Recanted, pack_ranks, unpack_ranks
 
 MOST_CALLS = 256  # ranges of steps that are watched. The sure ones make room first.
 
@@ -28,6 +28,7 @@ class ForgetCalls(Struct, array_like=True):
     awaited: bytes  # the other ranks that have had a start
     has_missed: bool  # one of the calls was not carried out
     opened_us: int = 0  # the first caller's, as in Attempt
+    rewinds: int = 0  # likewise
 
     @property
     def is_sure(self) -> bool:
@@ -37,6 +38,16 @@ class ForgetCalls(Struct, array_like=True):
         """Whether a rank that begins with this attempt may have had to call too."""
         is_same_start = 0 < self.number == attempt.start
         return is_same_start or not Attempt(self.number, self.opened_us).precedes(attempt)
+
+    def is_helped_by(self, order: Forgetting) -> bool:
+        """A command speaks for all ranks. Calls from notes or from another run speak for their own."""
+        if not order.first <= self.first <= self.last <= order.last:
+            return False
+        if order.is_call:
+            is_as_late = (order.before.start, order.before.rewinds) >= (self.number, self.rewinds)
+            return is_as_late and unpack_ranks(order.ranks).intersect(unpack_ranks(self.awaited))
+        named = unpack_ranks(order.ranks) or [rank for rank, _, _ in order.lives[:1]]
+        return bool(named) and named[0] in range(*self.ranks)
 
 
 class CallBook(Struct, array_like=True):
@@ -82,22 +93,19 @@ class CallBook(Struct, array_like=True):
         awaited, attempt = BitMap.deserialize(self.ranks), call.attempt or Attempt()
         awaited.remove_range(0, ranks[0])
         awaited.remove_range(ranks[1], 1 << 32)
-        counts = NO_RANKS, pack_ranks(awaited), False, attempt.opened_us
+        counts = NO_RANKS, pack_ranks(awaited), False, attempt.opened_us, attempt.rewinds
         self.calls.append(calls := ForgetCalls(call.first, call.last, member, ranks, attempt.start, *counts))
         return calls
 
-    def covered_by(self, command: Forgetting) -> list[ForgetCalls]:
-        named = FrozenBitMap.deserialize(command.ranks) or [rank for rank, _, _ in command.lives]
-        return [
-            each
-            for each in self.calls
-            if command.first <= each.first and each.last <= command.last
-            if named and named[0] in range(*each.ranks)
-        ]
+    def covered_by(self, order: Forgetting) -> list[ForgetCalls]:
+        return [each for each in self.calls if each.is_helped_by(order)]
 
-    def note_command(self, command: Forgetting) -> None:
-        covered = self.covered_by(command)
-        self.calls = [each for each in self.calls if each not in covered]
+    def note_order(self, order: Forgetting) -> None:
+        for each in self.covered_by(order):
+            if order.is_call:
+                each.awaited = pack_ranks(unpack_ranks(each.awaited) - unpack_ranks(order.ranks))
+            else:
+                self.calls.remove(each)
 
     def note_reopening(self) -> None:
         """No start of an earlier job can be heard of any more."""

@@ -91,7 +91,7 @@ class ForgettingBook(Struct, array_like=True):
             self._add_listed(order, segment)
         elif news := self._news_in(order, None):
             self._add(news, segment)
-        self.calls.note_command(order)
+        self.calls.note_order(order)
 
     def enter(self, news: LifeNews, segment: int, size: int = 0) -> None:
         """`size` is the ranks of a member, in an ensemble."""
