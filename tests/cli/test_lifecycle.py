@@ -13,11 +13,13 @@ from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchStage, Li
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     CloseEarly,
+    DismissTrainers,
     EndSimulations,
     LaunchRules,
     LaunchSeen,
     NoteFinished,
     NotePause,
+    PassOnStop,
     Regroup,
     ReleaseStream,
     SimulationExit,
@@ -46,9 +48,9 @@ def leader(phase="running", trainers=2, in_flight=0, error=None):
 class Story:
     """A launcher with room for so many simulations, and 300 s left when it asks."""
 
-    def __init__(self, to_run=(None,), room=1, left_s=300.0, **rules):
+    def __init__(self, to_run=(None,), room=1, left_s=300.0, is_notice=False, **rules):
         self.life = Lifecycle(LaunchRules(counts=COUNTS, roles_start_s=20, **rules), to_run, 0.0)
-        self.now, self.said, self._room, self._left_s = 0.0, [], room, left_s
+        self.now, self.said, self._room, self._left = 0.0, [], room, TimeLeft(left_s, is_notice)
         self.seen = LaunchSeen(phase=Phase.RUNNING, status=leader(), is_ready=True)
 
     def look(self, *exits, after_s=0.5, **changes):
@@ -61,7 +63,7 @@ class Story:
             if isinstance(effect, TellUser):
                 self.said.append(effect.text)
             elif isinstance(effect, AskTimeLeft):
-                done += self.tell(TimeLeft(self._left_s))
+                done += self.tell(self._left)
             elif not isinstance(effect, StartSimulation):
                 done.append(effect)
             elif len(self.life.running) < self._room:
@@ -336,6 +338,44 @@ def test_a_time_limit_after_the_simulation_is_no_pause_and_says_what_it_cut_shor
     assert story.look(status=leader("draining", in_flight=in_flight))[0].drain
     assert story.life.cut_short is None
     assert not story.look(after_s=30)[0].drain and story.life.cut_short == left
+
+
+def test_the_notice_of_a_preemption_gives_the_ranks_their_share_of_it_with_no_warn():
+    story = Story(is_job=True, left_s=60, is_notice=True)
+    story.look()
+    assert story.tell(CloseEarly()) == [NotePause(), EndSimulations(only_warn=True)]
+    assert story.look(after_s=23) == [] and story.look(after_s=1) == [EndSimulations()]
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_trainers_that_hold_the_close_up_are_interrupted_before_they_are_given_up(has_finished):
+    story = Story(is_job=True, left_s=100)
+    story.look()
+    story.look(*[SimulationExit(None)] * has_finished)
+    story.tell(CloseEarly())
+    story.look(*[SimulationExit(None)] * (not has_finished))
+    waiting = leader("draining") | {"waiting_for": "trainer 0"}
+    assert story.look(after_s=59, status=waiting) == [Stop(100, drain=False)]
+    assert story.look(after_s=1) == [DismissTrainers(), Stop(100, drain=False)]
+    assert story.look(after_s=1) == [Stop(100, drain=False)]
+    assert bool(story.life.cut_short) == has_finished  # what follows their loops has not been done
+
+
+def test_a_stop_that_no_keeper_has_heard_is_passed_on_until_one_has():
+    story = Story(is_job=True)
+    story.look()
+    assert story.look(is_stop_asked=True) == []
+    assert story.look(after_s=3) == story.look(after_s=3) == [PassOnStop()]
+    assert story.look(after_s=3, status=leader("draining")) == []
+
+
+def test_a_signal_is_passed_to_the_programs_whose_exits_then_say_nothing():
+    story = Story(to_run=range(3), room=2, left_s=math.inf)
+    story.look()
+    assert story.tell(CloseEarly(is_interrupt=True)) == [EndSimulations(only_warn=True), DismissTrainers()]
+    assert story.tell(CloseEarly(is_interrupt=True)) == []
+    assert story.look(SimulationExit(0), failed(1)) == [Stop(STOP_PATIENCE_S, drain=False)]
+    assert not story.life.failures and story.life.is_simulating(is_all_ended=True)
 
 
 def test_whatever_happens_nothing_starts_twice_or_too_late_and_every_closing_ends():

@@ -77,8 +77,11 @@ class Site:
             | {"PATH": PATH, "SLURM_CONF": str(directory / "slurm.conf"), "TMPDIR": "/dev/shm"}
         )
 
-    def start(self, nodes, gpus=0, notice_s=0):
-        """A node's GPUs are device files that nothing opens."""
+    def start(self, nodes, gpus=0, notice_s=0, is_usual=False):
+        """A node's GPUs are device files that nothing opens.
+
+        A usual site gives a job that it ends 30 s, and keeps track of a process whose parent has died.
+        """
         directory, names = self.directory, ["login", *(f"node{i}" for i in range(1, nodes + 1))]
         for made in ("state", "run/munge"):
             (directory / made).mkdir(parents=True)
@@ -87,9 +90,10 @@ class Site:
         (directory / "hosts").write_text("".join(hosts))
         gres = f"Gres=gpu:{gpus}" if gpus else ""
         partitions = PREEMPTING.format(notice_s=notice_s) if notice_s else PARTITIONS
-        (directory / "slurm.conf").write_text(
-            CONFIGURATION.format(directory=directory, nodes=nodes, gres=gres, partitions=partitions)
-        )
+        text = CONFIGURATION.format(directory=directory, nodes=nodes, gres=gres, partitions=partitions)
+        if is_usual:
+            text = text.replace("KillWait=5", "").replace("proctrack/linuxproc", "proctrack/pgid")
+        (directory / "slurm.conf").write_text(text)
         for number in range(gpus):
             os.mknod(directory / f"gpu{number}", stat.S_IFCHR | 0o600, os.makedev(240, number))
         if gpus:

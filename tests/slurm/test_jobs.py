@@ -22,10 +22,10 @@ needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="need
 class User(Rig):
     """Works on the login node."""
 
-    def __init__(self, site, directory, nodes, gpus=0, notice_s=0):
+    def __init__(self, site, directory, nodes, gpus=0, notice_s=0, is_usual=False):
         super().__init__(directory)
         self.site = site
-        site.start(nodes, gpus, notice_s)
+        site.start(nodes, gpus, notice_s, is_usual)
         site.run(*HEADRACE, "init", self.directory)
 
     def stage_little(self):

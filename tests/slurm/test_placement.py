@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.allocation import gpus_on_every_node, parse_duration, preempted_at
+from headrace.launch.slurm.allocation import gpus_on_every_node, has_notice, parse_duration
 from headrace.launch.slurm.gone_nodes import gone_nodes
 from headrace.launch.slurm.node import NodeSpec
 from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
@@ -58,7 +58,7 @@ def test_a_member_gets_part_of_a_node_or_whole_nodes_and_a_spare_only_for_one_th
 
 def test_a_preemption_ends_the_job_when_its_notice_does_unless_it_was_before_a_requeue():
     times = {"StartTime": "100", "EndTime": "220"}
-    assert [preempted_at(times | {"PreemptTime": at}) for at in ("N/A", "50", "200")] == [0, 0, 220]
+    assert [has_notice(times | {"PreemptTime": at}) for at in ("N/A", "50", "200")] == [False, False, True]
 
 
 def test_nodes_are_gone_if_slurm_gave_them_up_their_job_has_ended_or_the_keepers_have_moved():

@@ -10,7 +10,9 @@ from functools import lru_cache
 from typing import Any
 from weakref import WeakMethod
 
-from headrace.client.exits import ask_launchers_to_stop, is_being_reopened
+from msgspec.structs import replace
+
+from headrace.client.exits import DRAIN_S, ask_launchers_to_stop, is_being_reopened, is_launched
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.settings.run import Run
@@ -25,7 +27,6 @@ STATUS_TRIES_S = REPLY_S, 4.0  # a silent leader may be only slow, or have been 
 POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
 REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
-DRAIN_S = 30.0  # unless the user says otherwise
 
 # The `close` of each trainer whose loop has been entered: the thread that did so, and its run.
 _loops: dict[WeakMethod[Callable[[], None]], tuple[int, bytes]] = {}
@@ -110,7 +111,8 @@ def stop(
     train_on = _train_on(run, train_on_s, train_on_versions)
     if wait:
         close_own_trainers(run)
-    ask_launchers_to_stop(run)
+    terms = Stop(float(patience_s), True, float(patience_s), train_on, keeps_training)
+    ask_launchers_to_stop(run, terms)
     heard: CommitPointer | None = None
     told_in_term: int | None = None
     is_on_record = False
@@ -124,7 +126,7 @@ def stop(
             heard is None or heard.phase is Phase.RUNNING or not (is_on_record or heard.term == told_in_term)
         )
         left_s = max(0.0, began_at + patience_s - time.monotonic())
-        request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on, keeps_training=keeps_training)
+        request = replace(terms, deadline_s=left_s)
         unheard_s = time.monotonic() - heard_at
         replies = ask(run, request if tell else Ask(), reply_s(unheard_s))
         answer, alive, error, _, refusal, waiting = replies
@@ -186,6 +188,11 @@ def _closed_on_disk(run: Run, heard: CommitPointer | None, replies: Replies) -> 
 
 
 def _why_not_closed(run: Run, replies: Replies) -> str:
+    if is_launched(run):
+        return (
+            f"No keeper of {run.directory} answers here, so the run has not closed yet. The stop is on "
+            "record, and the run's launcher passes it on: `headrace status` shows when it has closed."
+        )
     with suppress(HeadraceError):
         source = Source(run, replies)
         if source.pointer and source.pointer.phase is Phase.CLOSED and (doubts := source.doubts()):

@@ -11,6 +11,7 @@ has been started without it since, which notes that in the record.
 
 `headrace stop` leaves a mark for launchers, since one may be about to open the run again. It leaves the mark
 and then looks for a launcher, which writes its record and then looks for the mark. So one sees the other.
+The mark holds the stop's terms, which a launcher passes on if the command could reach no keeper.
 """
 
 import contextlib
@@ -29,6 +30,7 @@ from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
 from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
+from headrace.core.messages import Stop
 from headrace.core.settings.run import JOINED_VARIABLE, Run, are_locks_seen, is_held
 from headrace.core.stored.migrations import former_launch_marks
 from headrace.core.stored.records import FileRef
@@ -37,6 +39,8 @@ EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-aske
 STACKS_SIGNAL = signal.SIGRTMIN + 5  # at which a launcher's trainer prints where each of its threads stands
 PULSES = 20  # how often a trainer touches that file in `hung_after_s`
 MOST_JOBS = 256  # that are remembered
+DRAIN_S = 30.0  # at a stop, unless the user says otherwise
+PLAIN_STOP = Stop(DRAIN_S, deadline_s=DRAIN_S, keeps_training=True)
 
 
 class Lasting(msgspec.Struct, frozen=True):
@@ -75,6 +79,7 @@ class Exits(msgspec.Struct, frozen=True):
     have_trainers_finished: bool = False  # each has exited with 0 while the run was open
     has_trained: bool = False  # and they had made an update by then
     cluster: str = ""  # the job's
+    is_interrupted: bool = False  # a signal closed the run, and only the user can say whether it goes on
 
 
 class ExitsWriter:
@@ -187,15 +192,23 @@ def is_reopening(exits: Exits, close: FileRef | None) -> bool:
     return not exits.final and close is not None and exits.earlier_close == close
 
 
-def ask_launchers_to_stop(run: Run) -> None:
+def ask_launchers_to_stop(run: Run, terms: Stop = PLAIN_STOP) -> None:
     try:
-        (run.directory / STOP_FILE).touch(mode=0o600)
+        (mark := run.directory / STOP_FILE).touch(mode=0o600)
+        with contextlib.suppress(OSError):  # on a full disk, the mark alone will do
+            mark.write_bytes(msgspec.json.encode(terms))
     except OSError as error:
         if (exits := last_launch(run)) and exits.job:
             raise HeadraceError(
                 f"Cannot write in {run.directory} ({error.strerror}), so a requeued job would go on: "
                 f"put that right, or run `scancel {exits.job}`."
             ) from None
+
+
+def asked_stop(directory: Path) -> Stop:
+    with contextlib.suppress(OSError, msgspec.MsgspecError):
+        return msgspec.json.decode(read_whole(directory / STOP_FILE), type=Stop)
+    return PLAIN_STOP
 
 
 def stop_asked_at(directory: Path) -> float | None:

@@ -131,6 +131,10 @@ def _by_the_runs_launcher(seen: LaunchEvidence) -> RunOutcome:
         return RunOutcome(run, RunState.UNKNOWN, why=why, exits=exits)
     if not (is_ending or awaits_job or exits.is_simulating is False):
         return RunOutcome(RunState.UNKNOWN, RunState.UNKNOWN, why="its launcher has gone, and left it open")
+    if _is_interrupted(exits, seen):
+        run = RunState.FAILED if seen.close else RunState.UNKNOWN
+        exits = exits if exits.final else replace(exits, final=True, gave_up=KILLED)
+        return RunOutcome(run, RunState.UNKNOWN, why=CUT_SHORT, exits=exits)
     if exits.is_simulating and seen.is_stop_asked and (exits.paused or not exits.final):
         exits = replace(exits, is_simulating=False)
     simulation, why = _ended_simulation(exits)
@@ -146,9 +150,14 @@ def _under_launcher(seen: LaunchEvidence, exits: Exits, is_ending: bool) -> RunO
     if exits.job and seen.goes_on and not (seen.is_stop_asked or exits.gave_up):  # if it can requeue
         return RunOutcome(RunState.RUNNING, RunState.PAUSED, exits=exits)
     if exits.is_simulating and not exits.simulation:
-        return RunOutcome(RunState.RUNNING, RunState.RUNNING, True, exits=exits)
+        return RunOutcome(RunState.RUNNING, RunState.RUNNING, not _is_interrupted(exits, seen), exits=exits)
     simulation, why = _ended_simulation(exits)
     return RunOutcome(RunState.RUNNING, simulation, True, why, exits)
+
+
+def _is_interrupted(exits: Exits, seen: LaunchEvidence) -> bool:
+    """The stream has not ended for good, so attached runs wait for the next launch."""
+    return bool(exits.is_interrupted and exits.is_simulating) and not (exits.simulation or seen.is_stop_asked)
 
 
 def _record_that_holds(seen: LaunchEvidence) -> Exits | None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from headrace.core.messages import Stop
 from headrace.core.stored.records import TrainOn
-from headrace.launch.lifecycle_events import EndSimulations, LaunchEffect, LaunchRules
+from headrace.launch.lifecycle_events import DismissTrainers, EndSimulations, LaunchEffect, LaunchRules
 
 BUSY_TRAINER_S = 30.0  # how long somebody at a terminal is kept waiting for a new version
 UNLED_S = 15.0  # how long a closing goes on with no keeper in charge: enough for one to be restarted
@@ -24,11 +24,13 @@ class Closing:
     """
 
     def __init__(
-        self, rules: LaunchRules, now: float, left_s: float, has_state: bool, is_pause: bool
+        self, rules: LaunchRules, now: float, left_s: float, has_state: bool, is_pause: bool, is_warned: bool
     ) -> None:
+        """`is_warned`: the simulation has had a signal, and may be writing its restart file."""
         self.is_pause = is_pause  # so the simulation is ended first
         self.request: Stop | None = None  # the latest
-        self._rules, self._has_state = rules, has_state
+        self.has_dismissed_trainers = False
+        self._rules, self._has_state, self._is_warned = rules, has_state, is_warned
         self._began_at, self._span_s = now, min(left_s, LONGEST_CLOSING_S)
         self._whole_s = left_s  # only the job's own limit may cut the wait for the commit short
         self._ended_at: float | None = None  # the simulation
@@ -45,7 +47,7 @@ class Closing:
         """None once there is no hope of a close."""
         rules, spent_s = self._rules, now - self._began_at
         if self.is_pause and is_simulating:
-            if self._ended_at is None and rules.warns and spent_s < RESTART_FILE * self._span_s:
+            if self._ended_at is None and self._is_warned and spent_s < RESTART_FILE * self._span_s:
                 return []
             if self._ended_at is None:
                 self._ended_at = now
@@ -69,4 +71,8 @@ class Closing:
         else:
             is_late = spent_s >= BUSY_TRAINERS * self._whole_s
             self.request = Stop(0.0 if is_late else patience_s, drain=now < self._drain_until)
+        is_overdue = spent_s >= DRAINING * self._whole_s and status.get("waiting_for")
+        if is_overdue and not self.has_dismissed_trainers:  # one that is busy elsewhere commits as it exits
+            self.has_dismissed_trainers = True
+            return [DismissTrainers(), self.request]
         return [self.request]  # again and again, because a new leader has not heard it

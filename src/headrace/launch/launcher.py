@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
-from headrace.client.exits import is_stop_asked
+from headrace.client.exits import asked_stop, is_stop_asked
 from headrace.client.outcome import RunState
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
@@ -23,6 +23,7 @@ from headrace.launch.children import hold_stream
 from headrace.launch.lifecycle import Lifecycle, gist
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
+    DismissTrainers,
     EndSimulations,
     LaunchEffect,
     LaunchEvent,
@@ -30,6 +31,7 @@ from headrace.launch.lifecycle_events import (
     LaunchSeen,
     NoteFinished,
     NotePause,
+    PassOnStop,
     ReleaseStream,
     SimulationId,
     SimulationStarted,
@@ -74,8 +76,8 @@ class Shell(ABC):
     def end_simulations(self, only_warn: bool) -> None:
         """Without waiting for their exits."""
 
-    def seconds_left(self) -> float:
-        return math.inf
+    def time_left(self) -> TimeLeft:
+        return TimeLeft(math.inf)
 
     def note_exits(self) -> None:  # noqa: B027
         """Called after each of the lifecycle's steps, before its effects."""
@@ -93,7 +95,7 @@ class Shell(ABC):
             case StartSimulation(member, restarts):
                 return SimulationStarted(member) if self.start_simulation(member, restarts) else None
             case AskTimeLeft():
-                return TimeLeft(self.seconds_left())
+                return self.time_left()
             case EndSimulations(only_warn):
                 self.end_simulations(only_warn)
             case NoteFinished(member) if self.queue is not None:
@@ -134,6 +136,10 @@ class Launcher(Shell):
     @abstractmethod
     def program_failures(self) -> tuple[str | None, str]:
         """The simulation's, or None if none has been started; and the trainers'."""
+
+    @abstractmethod
+    def dismiss_trainers(self) -> None:
+        """Without waiting for their exits."""
 
     def tick(self) -> None:
         seen, launch = self.look(), self.launch  # first, so that no exit is later than the phase
@@ -182,6 +188,10 @@ class Launcher(Shell):
                 hold_stream(self.run.directory, False)
             case NotePause():
                 self.launch.record.hand_on(goes_on=True)
+            case DismissTrainers():
+                self.dismiss_trainers()
+            case PassOnStop():
+                self.carry_out(asked_stop(self.run.directory))
             case Stop():
                 with suppress(HeadraceError, OSError):
                     ask(self.run, effect, ANSWER_S)

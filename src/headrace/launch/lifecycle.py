@@ -34,6 +34,7 @@ from headrace.launch.closing import Closing
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     CloseEarly,
+    DismissTrainers,
     EndSimulations,
     LaunchEffect,
     LaunchEvent,
@@ -41,6 +42,7 @@ from headrace.launch.lifecycle_events import (
     LaunchSeen,
     NoteFinished,
     NotePause,
+    PassOnStop,
     Regroup,
     ReleaseStream,
     SimulationExit,
@@ -116,6 +118,8 @@ class Lifecycle:
         self._regroup_at = now
         self._failed_at = now  # a simulation elsewhere, if it is among the `failures`
         self._has_cut_stream = False
+        self._is_interrupted = False
+        self._pass_on_at: float | None = None  # a stop that is on record, unless the leader has heard it
         self._release_by: float | None = None  # while the stream is held open only for a first trainer
 
     @property
@@ -143,8 +147,8 @@ class Lifecycle:
                 return []
             case CloseEarly():
                 return list(self._close_early(event))
-            case TimeLeft(seconds):
-                return list(self._begin_closing(seconds, now))
+            case TimeLeft():
+                return list(self._begin_closing(event, now))
 
     def find_ending(self, phase: Phase | None) -> None:
         """For a job that begins in that phase. Samples that a crash has lost do not by themselves fail it."""
@@ -171,6 +175,7 @@ class Lifecycle:
         if self.stage is LaunchStage.DRAINING:
             yield from self._see_to_the_drain(now)
         elif self.stage is LaunchStage.SIMULATING and self._owns_stream:
+            yield from self._pass_on_stop(now)
             yield from self._simulate(now)
         elif self.stage is LaunchStage.SIMULATING:
             yield from self._follow_simulation(now)
@@ -181,8 +186,8 @@ class Lifecycle:
         must_repeat = member in self._must_repeat
         if not ended.failure:  # after a failure it goes on from its restart files
             self._must_repeat.discard(member)
-        if self.closing and self.closing.is_pause:  # it was told to end, so its exit says nothing
-            return
+        if self._is_interrupted or (self.closing and self.closing.is_pause):
+            return  # it was told to end, so its exit says nothing
         may_restart = self.stage < LaunchStage.CLOSING and self.seen.phase is not Phase.CLOSED
         if ended.lost_a_node and may_restart:
             self._waiting.appendleft(member)
@@ -275,6 +280,16 @@ class Lifecycle:
             yield TellUser(ERROR, f"{trouble}{MEND_THE_SCRIPT * is_the_script}. {LEFT_TO_FINISH}")
         self._told_of = gist(why)
 
+    def _pass_on_stop(self, now: float) -> Iterator[LaunchEffect]:
+        """`headrace stop` may reach no keeper, as from a login node, but its mark is seen here."""
+        if not (self.seen.is_stop_asked and self.is_open and self._rules.keeps_run):
+            self._pass_on_at = None
+        elif self._pass_on_at is None:
+            self._pass_on_at = now + HANDOVER_S
+        elif now >= self._pass_on_at:
+            self._pass_on_at = now + HANDOVER_S
+            yield PassOnStop()
+
     def _simulate(self, now: float) -> Iterator[LaunchEffect]:
         if self.is_called_off:
             if not self.running:
@@ -344,18 +359,22 @@ class Lifecycle:
             yield Stop(None if seen.has_trainers else STOP_PATIENCE_S)
 
     def _close_early(self, why: CloseEarly) -> Iterator[LaunchEffect]:
+        if why.is_interrupt and not self._is_interrupted:
+            self._is_interrupted = True
+            yield from (EndSimulations(only_warn=True), DismissTrainers())
         if self.stage is not LaunchStage.CLOSING and not self.closing:
             self.gave_up, self._has_state = why.failure, why.has_state
             self.stage = max(self.stage, LaunchStage.CLOSING)
             yield AskTimeLeft()
 
-    def _begin_closing(self, seconds_left: float, now: float) -> Iterator[LaunchEffect]:
+    def _begin_closing(self, left: TimeLeft, now: float) -> Iterator[LaunchEffect]:
         is_ending = self._has_stream_ended or not self.is_open or self.seen.is_stop_asked
         is_pause, self._has_cut_stream = self._rules.is_job and not is_ending, not is_ending
-        self.closing = Closing(self._rules, now, seconds_left, self._has_state, is_pause)
+        is_warned = self._rules.warns or left.is_notice
+        self.closing = Closing(self._rules, now, left.seconds, self._has_state, is_pause, is_warned)
         if is_pause:
             yield NotePause()
-            if self._rules.warns:
+            if is_warned:
                 yield EndSimulations(only_warn=True)
 
     def _go_on_closing(self, closing: "Closing", now: float) -> Iterator[LaunchEffect]:
@@ -370,6 +389,10 @@ class Lifecycle:
         is_cut = self._has_stream_ended and ends_training and status.get("phase") in ("running", "draining")
         if is_cut and not self.cut_short:
             self.cut_short = self._work_left(has_samples=status["samples"]["in_flight"] > 0)
+        if DismissTrainers() in effects:
+            yield TellUser(WARNING, "The close is still waiting, so the trainers are interrupted to commit.")
+            if self._has_stream_ended and not self.cut_short:
+                self.cut_short = "its trainers had finished"
         yield from effects
 
     def _work_left(self, has_samples: bool) -> str:

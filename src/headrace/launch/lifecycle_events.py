@@ -76,11 +76,13 @@ class CloseEarly:
 
     failure: str = ""
     has_state: bool = True  # a trainer may hold training that is not committed
+    is_interrupt: bool = False  # a signal to the launcher, which is meant for its programs too
 
 
 @dataclass(frozen=True)
 class TimeLeft:
     seconds: float
+    is_notice: bool = False  # of a preemption, which the simulation has had too
 
 
 LaunchEvent = LaunchSeen | SimulationStarted | TrainingBegan | CloseEarly | TimeLeft
@@ -100,6 +102,16 @@ class StartSimulation:
 @dataclass(frozen=True)
 class EndSimulations:
     only_warn: bool = False
+
+
+@dataclass(frozen=True)
+class DismissTrainers:
+    """Interrupt them, at which each commits its version, and start none again."""
+
+
+@dataclass(frozen=True)
+class PassOnStop:
+    """Tell the leader of the stop that is on record."""
 
 
 @dataclass(frozen=True)
@@ -136,6 +148,8 @@ class TellUser:
 LaunchEffect = (  # a Stop is for the leader
     StartSimulation
     | EndSimulations
+    | DismissTrainers
+    | PassOnStop
     | NoteFinished
     | ReleaseStream
     | Regroup

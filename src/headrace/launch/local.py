@@ -35,7 +35,7 @@ from headrace.launch.rundir import (
     free_keepers,
 )
 from headrace.launch.starts import claim_simulation
-from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.supervisor import Child, FirstFailure, signal_in
 from headrace.launch.taken_ports import leave_taken_ports
 from headrace.launch.team import team_command
 from headrace.launch.trainers import begin_with_own_command
@@ -62,12 +62,19 @@ def no_keeper(run: Run) -> str:
     return f"No keeper is in charge: see the keepers' logs in {run.directory / 'logs'}."
 
 
+def _is_a_signals(error: object) -> bool:
+    """A handler that exits does so with 128 and the signal's number."""
+    code = error.code if isinstance(error, SystemExit) else None
+    return isinstance(error, KeyboardInterrupt) or (isinstance(code, int) and signal_in(code) > 0)
+
+
 class LocalRun:
     """A whole run on this machine, as a `with` block. It is what `headrace run` uses.
 
     Entering starts everything, a role or trainer that dies is started again, and leaving ends them all. They
     are named `keeper-N`, `feeder-N`, `stager-N`, `rank-N` and `trainer-N`, and each logs to `logs/NAME.log`.
-    If the run is still open, leaving first closes any `Trainer` whose loop ran on the same thread.
+    If the run is still open, leaving first closes any `Trainer` whose loop ran on the same thread. At Ctrl-C,
+    or an exit with a signal's status, it also commits, saves the samples and closes the run.
 
     Args:
         run_dir: The run's directory, which is made if need be. If it has a run already, that goes on.
@@ -181,6 +188,8 @@ class LocalRun:
         with self._exits:
             if not self._launcher.has_closed:  # afterwards nothing could commit what such a trainer holds
                 client.close_own_trainers(self.opened)
+                if _is_a_signals(error):
+                    self._launcher.close_at_signal()
 
     def pid(self, name: str) -> int | None:
         """That process's id; `None` while it is down."""

@@ -8,6 +8,7 @@ them in a namespace.
 import logging
 import math
 import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -194,6 +195,15 @@ class LocalLauncher(Launcher):
         self.is_over.wait()
         return child
 
+    def close_at_signal(self) -> None:
+        """Commit, save and close. A second signal raises, and leaves the run as after a crash."""
+        if not self.is_over.is_set():
+            log.warning("Committing and closing the run. Another Ctrl-C or SIGTERM ends it at once.")
+            self.launch.record.note(is_interrupted=True)
+            has_state = self.launch.has_trained() or bool(live_status(self.run))
+            self._asked = CloseEarly(has_state=has_state, is_interrupt=True)
+            self.is_over.wait()
+
     def look(self) -> LaunchSeen:
         self._trainers.tend()
         exits, stage = self._simulations_exits(), self.lifecycle.stage
@@ -228,8 +238,14 @@ class LocalLauncher(Launcher):
         return True
 
     def end_simulations(self, only_warn: bool) -> None:
-        for rank in () if only_warn else self.children("rank"):
-            self.supervisor.end(rank)
+        for rank in self.children("rank"):
+            if only_warn:
+                self.supervisor.dismiss(rank, signal.SIGTERM)
+            else:
+                self.supervisor.end(rank)
+
+    def dismiss_trainers(self) -> None:
+        self._trainers.dismiss()
 
     def program_failures(self) -> tuple[str | None, str]:
         simulation, training = (

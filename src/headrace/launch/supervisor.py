@@ -85,6 +85,9 @@ class Child:
     held: bool = field(default=False, init=False)
     done: bool = field(default=False, init=False)  # down, and never to be started again
     ended: bool = field(default=False, init=False)  # the launcher killed it, so its exit says nothing
+    is_dismissed: bool = field(
+        default=False, init=False
+    )  # it has been asked to end, so it is not asked again
     is_interrupted: bool = field(default=False, init=False)  # as hung, so any exit counts as a kill
     starts: int = field(default=0, init=False)
     started_at: float = field(default=0.0, init=False)
@@ -215,10 +218,22 @@ class Supervisor:
         with self._changed:
             if child.process and child.starts == start:
                 child.is_interrupted = True
-                if number != signal.SIGKILL and (joined := self._joined(child)):
-                    process_tree.terminate(joined, number)
-                else:
-                    _signal(child, number)
+                self._ask_to_end(child, number)
+
+    def dismiss(self, child: Child, number: int) -> None:
+        """Have it end by itself, for good. Its exit then says nothing."""
+        with self._changed:
+            child.restart = False
+            if self.pid(child) and not child.is_dismissed:
+                child.ended = child.is_dismissed = True
+                self._ask_to_end(child, number)
+                _signal(child, signal.SIGCONT)
+
+    def _ask_to_end(self, child: Child, number: int) -> None:
+        if number != signal.SIGKILL and (joined := self._joined(child)):
+            process_tree.terminate(joined, number)
+        else:
+            _signal(child, number)
 
     def ask_for_stacks(self, child: Child) -> None:
         """Of each process that has joined as a trainer, into its log."""
@@ -280,7 +295,7 @@ class Supervisor:
         self._loan.lend_to(self._borrowers[-1] if self._borrowers else None)
 
     def _tend(self, child: Child) -> None:
-        if child.process and _has_exited(child.process) and not self._is_committing(child):
+        if child.process and _has_exited(child.process) and not self._is_winding_up(child):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
                 process_tree.kill_trees([], self._mark, child.mark)
@@ -299,9 +314,11 @@ class Supervisor:
             else:
                 self._try_to_start(child)
 
-    def _is_committing(self, child: Child) -> bool:
-        """Whether a scheduler's notice has ended a wrapper, whose trainers are still leaving the run."""
+    def _is_winding_up(self, child: Child) -> bool:
+        """Whether a signal has ended a wrapper, whose programs are still saving their work."""
         assert child.process is not None
+        if child.is_dismissed:
+            return self._is_at_work(child)
         if not (child.is_trainer and NOTICE_VARIABLE in child.env):
             return False
         ending = os.waitid(os.P_PID, child.process.pid, os.WEXITED | os.WNOWAIT)
@@ -309,6 +326,11 @@ class Supervisor:
         code = ending.si_status if ending.si_code == os.CLD_EXITED else -ending.si_status
         others = (each for each in self._joined(child) if each.pid != ending.si_pid)
         return signal_in(code) == signal.SIGTERM and any(others)
+
+    def _is_at_work(self, child: Child) -> bool:
+        if child.is_dismissed and child.process and not self.pid(child):
+            return any(each.pid != child.process.pid for each in self.processes(child))
+        return self.pid(child) is not None
 
     def _try_to_start(self, child: Child) -> None:
         try:
@@ -412,10 +434,11 @@ class Supervisor:
         alive = [child for child in self.children.values() if child.process]
         trees = process_tree.trees_of({child.process.pid for child in alive if child.process}, self._mark)
         for child in alive:
-            _signal(child, signal.SIGTERM)
-            _signal(child, signal.SIGCONT)
+            if not child.is_dismissed:
+                _signal(child, signal.SIGTERM)
+                _signal(child, signal.SIGCONT)
         deadline = time.monotonic() + TERM_GRACE_S
-        while time.monotonic() < deadline and any(self.pid(child) for child in alive):
+        while time.monotonic() < deadline and any(map(self._is_at_work, alive)):
             time.sleep(0.01)
         self._spare(trees)
         while process_tree.joining(self._spared.values()):

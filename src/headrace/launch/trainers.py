@@ -8,6 +8,7 @@ candidate exits first, they are all ended, and the trainers have not been touche
 import logging
 import os
 import shlex
+import signal
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -122,6 +123,12 @@ class LaunchedTrainers:
         """Call it every so often while the run is open."""
         self.follow_orders()
         self._silences.look(time.monotonic())
+
+    def dismiss(self) -> None:
+        """As by Ctrl-C, at which each commits its version. It may be called again."""
+        for child in self._supervisor.children.values():
+            if child.is_trainer:
+                self._supervisor.dismiss(child, signal.SIGINT)
 
     def follow_orders(self) -> None:
         """Call it once more after the close."""

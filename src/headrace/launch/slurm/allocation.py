@@ -24,8 +24,9 @@ RESOURCE_FIELDS = (
     "cpus-per-tres",
     *(f"tres-per-{x}" for x in ("job", "node", "socket", "task")),
 )
-PREEMPTION_FIELDS = ("PreemptTime", "StartTime", "EndTime")
+PREEMPTION_FIELDS = ("PreemptTime", "StartTime")
 UNSET = "N/A"
+RUNNING = ("RUNNING", "CONFIGURING", "RESIZING", "SIGNALING", "SUSPENDED", "STOPPED")
 # Variables that no step gets. srun would apply the batch script's counts of tasks, and takes its memory from
 # the job without being told. The rest can only be those of a step from which this job was submitted.
 UNWANTED = re.compile(
@@ -34,7 +35,7 @@ UNWANTED = re.compile(
 )
 # What the job asks for each of the simulation's ranks. srun would give Headrace's one task on a node no more.
 FOR_RANKS = re.compile(
-    r"(SLURM|SRUN)_(CPUS_PER_(TASK|GPU)|GPUS(_PER_(TASK|SOCKET|NODE))?|TRES_PER_TASK|(GPU|TRES)_BIND)"
+    r"(SLURM|SRUN)_(CPUS_PER_(TASK|GPU)|GPUS(_PER_(TASK|SOCKET|NODE))?|TRES_PER_TASK|(GPU|TRES)_BIND|EXACT)"
     r"(_(HET|PACK)_GROUP_\d+)?|" + "|".join(BINDING_VARIABLES)
 )
 # The forms of the fields that are read as numbers. A time is in seconds, by SLURM_TIME_FORMAT.
@@ -77,7 +78,7 @@ class Allocation:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
             rows = self._rows("NodeList", *PREEMPTION_FIELDS)
-            self.is_preempted = any(map(preempted_at, rows))
+            self.is_preempted = any(map(has_notice, rows))
             living = {node for row in rows for node in self._expand(row["NodeList"])}
             # Slurm may give a component that has lost all its nodes new ones, on which no step runs.
             self.nodes = [node for node in self.nodes if node in living] or self.nodes
@@ -90,12 +91,16 @@ class Allocation:
         """
         try:
             rows = self._rows("TimeLeft", *PREEMPTION_FIELDS, timeout_s=HURRIED_ANSWER_S)
+            self.is_preempted = any(map(has_notice, rows))
+            graces = [max(0.0, self._end_time(row["JobID"]) - time.time()) for row in rows if has_notice(row)]
         except HeadraceError:
             return GUESSED_LEFT_S
-        self.is_preempted = any(map(preempted_at, rows))
         limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
-        graces = (max(0.0, at - time.time()) for at in map(preempted_at, rows) if at)
         return min([*map(parse_duration, limited), *graces], default=float("inf"))
+
+    def is_running(self) -> bool:
+        """Not once the job has been cancelled, say, though its processes live on for a while."""
+        return any(row["State"] in RUNNING for row in self._rows("State"))
 
     def submitted_at(self) -> float:
         """The end of the second in which the job was submitted or, if it has been, last requeued."""
@@ -162,11 +167,21 @@ class Allocation:
         return self.requeues < most or self.is_preempted
 
     def requeue(self) -> None:
-        """Put the job back in the queue. Slurm answers by ending this job's processes."""
+        """Put the job back in the queue. Slurm answers by ending this job's processes.
+
+        It does so for a cancelled job too, so ask `is_running` first.
+        """
         self._ask("scontrol", "requeue", self._name)
 
     def cancel(self) -> None:
         self._ask("scancel", self._name)
+
+    def _end_time(self, job: str) -> int:
+        """squeue shows none for a job with no time limit, even once it has had notice."""
+        details = self._ask("scontrol", "show", "job", job, timeout_s=HURRIED_ANSWER_S)
+        if not (found := re.search(r"\bEndTime=(\d+)\s", _record_of(details, job))):
+            raise HeadraceError(f"Cannot read the EndTime in `scontrol show job {job}`: check Slurm.")
+        return int(found[1])
 
     def _gpu_options(self) -> list[list[str]]:
         """For each component. A step that asks for no GPUs repeats the job's request.
@@ -248,17 +263,20 @@ def inherited_prefixes(env: Mapping[str, str], job: Mapping[str, str]) -> Iterat
         yield from ("SLURM_STEP", "SLURM_CPU_BIND", "SLURM_MEM_BIND")
 
 
-def preempted_at(job: Mapping[str, str]) -> int:
-    """When a job that has had notice is to end, or 0. One from before a requeue does not count."""
-    if not all(job[field].isdecimal() for field in PREEMPTION_FIELDS):
-        return 0
-    notice, start, end = (int(job[field]) for field in PREEMPTION_FIELDS)
-    return end if notice >= start else 0
+def has_notice(job: Mapping[str, str]) -> bool:
+    """Of a preemption. One from before a requeue does not count."""
+    notice, start = (job[field] for field in PREEMPTION_FIELDS)
+    return notice.isdecimal() and start.isdecimal() and int(notice) >= int(start)
+
+
+def _record_of(details: str, job: str) -> str:
+    """`scontrol show job` also shows a job's siblings and other components."""
+    return next((part for part in details.split("\n\n") if part.startswith(f"JobId={job} ")), "")
 
 
 def gpus_on_every_node(details: str, job: str) -> int:
-    """From `scontrol -d show job`, which also shows a job's siblings and other components."""
-    own = next((part for part in details.split("\n\n") if part.startswith(f"JobId={job} ")), "")
+    """From `scontrol -d show job`."""
+    own = _record_of(details, job)
     by_node = re.findall(r"(?m)^ +Nodes=.* GRES=(.*)", own)  # such as gpu:a100:2(IDX:0,2),nic:1(IDX:0)
     counts = (re.findall(r"\bgpu:(?:[^:(,]+:)?(\d+)\(", gres) for gres in by_node)
     return min((sum(map(int, each)) for each in counts), default=0)

@@ -359,6 +359,9 @@ class SlurmJob(JobShell, Launcher):
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
         return bool(self.lifecycle.seen.status) and self.launch_simulation(self.run, member, restarts)
 
+    def dismiss_trainers(self) -> None:
+        self._nodes.interrupt_trainers()
+
     def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
         if isinstance(effect, Regroup):
             end_steps([self._nodes])
@@ -424,9 +427,14 @@ class SlurmJob(JobShell, Launcher):
     def _breakdown(self) -> str:
         if not self._placement.has_most_keepers(self._allocation.nodes):
             return "Most keepers' nodes have failed."
-        if self._nodes.code is not None and not self._has_closed:
-            return f"Headrace's step has ended early.\n{self._nodes.child.tail()}\n"
-        return ""
+        if self._nodes.code is None or self._has_closed:
+            return ""
+        tail, lifecycle = self._nodes.child.tail(), self.lifecycle
+        if lifecycle.stage is LaunchStage.STARTING and not (self._nodes.has_begun or self._warnings):
+            nodes = len(self._allocation.nodes)
+            if len(self._allocation.living_nodes()) == nodes:  # so other nodes would do no better
+                raise HeadraceError(f"srun has started Headrace on no node: fix what it says.\n{tail}")
+        return f"Headrace's step has ended early.\n{tail}\n"
 
     def _check_is_led(self) -> None:
         if not self.lifecycle.seen.status:

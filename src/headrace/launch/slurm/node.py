@@ -42,8 +42,8 @@ EDIT_S = 60.0  # for a slip in run.toml to be mended
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
 HAS_FAILED = "headrace-has-failed"  # in a node's output, before a process's name
-HAS_NOTICE = "headrace-has-notice"
-LEAVE, LEAVE_NOW = "leave", "leave-now"
+HAS_BEGUN, HAS_NOTICE = "headrace-has-begun", "headrace-has-notice"
+LEAVE, LEAVE_NOW, INTERRUPT = "leave", "leave-now", "interrupt-trainers"
 FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
 LOOKS_PER_S = 100  # at the shared file system, by all of one side's nodes together
@@ -77,7 +77,8 @@ class JobWatchdog:
 
     def _ask_slurm(self) -> None:
         allocation, spec = Allocation(self._spec.job), self._spec
-        if not (living := allocation.nodes):  # the job is back in the queue
+        # Of a job that is ending, Slurm lists only the nodes that are not yet done.
+        if not (living := allocation.nodes) or not allocation.is_running():
             return
         if this_node() not in living:
             self.written_off = True
@@ -161,6 +162,7 @@ def run_node(directory: Path) -> None:
     Returns once the run has closed and the trainers have exited, or Slurm has given it up.
     """
     notices = _pass_notices_on()
+    print(HAS_BEGUN, flush=True)
     start_logging("node", this_node())
     spec = msgspec.json.decode((directory / SPEC_FILE).read_bytes(), type=NodeSpec)
     run = _await_settings(spec)
@@ -197,6 +199,8 @@ def run_node(directory: Path) -> None:
                 if not only_feeds and spec.has_closed(run):  # a role that was restarting never hears of it
                     break
                 trainers.tend()
+                if node in spec.placement.trainers and os.path.exists(directory / INTERRUPT):
+                    trainers.dismiss()
                 if keepers and node not in spec.placement.feeders[: spec.placement.simulating]:
                     _start_spare_keepers(supervisor, run, spec, directory)
                 for name, number in feeder_signals.items():

@@ -16,7 +16,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.launch.launcher import Shell
 from headrace.launch.lifecycle import LaunchStage
-from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId
+from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId, TimeLeft
 from headrace.launch.members import check_ensemble, check_ranks
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node_probe import NodeProbe
@@ -67,6 +67,8 @@ def time_limit_warnings() -> list[int]:
 
 
 def requeue(allocation: Allocation, most: int) -> None:
+    if not allocation.is_running():
+        return log.info("Slurm is ending the job, so it does not requeue itself")
     if not allocation.may_requeue(most):
         raise HeadraceError(
             f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
@@ -164,10 +166,14 @@ class JobShell(Shell):
 
     def end_simulations(self, only_warn: bool) -> None:
         for simulation in self._simulations:
-            simulation.signal((only_warn and self._options.warning) or signal.SIGTERM)
+            if only_warn:
+                simulation.warn(self._options.warning)
+            else:
+                simulation.signal(signal.SIGTERM)
 
-    def seconds_left(self) -> float:
-        return self._allocation.seconds_left()
+    def time_left(self) -> TimeLeft:
+        seconds = self._allocation.seconds_left()
+        return TimeLeft(seconds, self._allocation.is_preempted or signal.SIGTERM in self._warnings)
 
     def heed_warning(self) -> None:
         if self._warnings:

@@ -27,13 +27,16 @@ from headrace.core.settings.run import Run
 from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
+from headrace.launch.slurm import task
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import (
     EXITED,
     FAILED,
     GONE,
+    HAS_BEGUN,
     HAS_FAILED,
     HAS_NOTICE,
+    INTERRUPT,
     LEAVE,
     LEAVE_NOW,
     SPEC_FILE,
@@ -67,8 +70,7 @@ class TaskEnds:
 
     srun's exit code is the worst of those that it has heard of. So it is 0 too when tasks were never
     launched, or were lost with their node. Slurm runs a task epilog after each task that has really exited,
-    and ours notes that. A wrapper would have stood between the task and Slurm, which may signal only its own
-    children.
+    and ours notes that.
     """
 
     def __init__(self, directory: Path, start: int) -> None:
@@ -76,6 +78,8 @@ class TaskEnds:
         shutil.rmtree(directory, ignore_errors=True)
         self._directory = directory / str(start)
         self._directory.mkdir(parents=True)
+        self.warned = self._directory / "warned"  # see task.py
+        self.warned.touch()
 
     def add_epilog(self, options: Sequence[str], env: Mapping[str, str]) -> list[str]:
         """Returns the options for srun. It takes only one task epilog, so ours goes on to the user's."""
@@ -152,8 +156,8 @@ class Nodes(JobStep):
         (self.directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
         tend = [sys.executable, "-m", "headrace", "slurm-node", str(self.directory)]
-        task = "--output=all", "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
-        argv = allocation.srun("headrace", allocation.nodes, 1, *options, *task, takes_gpus=True)
+        loop = "--output=all", "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
+        argv = allocation.srun("headrace", allocation.nodes, 1, *options, *loop, takes_gpus=True)
         # What the nodes print needs no disk. srun's own status is only that of the task which ended worst.
         self._said = memory_files.create("nodes")
         weakref.finalize(self, os.close, self._said)
@@ -179,6 +183,10 @@ class Nodes(JobStep):
         with suppress(OSError):
             (self.directory / (LEAVE_NOW if at_once else LEAVE)).touch()
 
+    def interrupt_trainers(self) -> None:
+        with suppress(OSError):
+            (self.directory / INTERRUPT).touch()
+
     def has_trainers(self) -> bool:
         """Whether any of this job's trains, or may yet: it is starting, say."""
         gone: set[str] = set()
@@ -200,6 +208,11 @@ class Nodes(JobStep):
         if text:
             log.error("%s", text)
         return gist(text)
+
+    @property
+    def has_begun(self) -> bool:
+        """Whether srun has started Headrace on any node."""
+        return HAS_BEGUN in self._output()
 
     @property
     def has_notice(self) -> bool:
@@ -248,10 +261,18 @@ class Simulation(JobStep):
         self._ends = TaskEnds(run.directory / ENDS_DIRECTORY / name, int(env[START_VARIABLE]))
         # The others would wait for ever in MPI for a rank that has died.
         options = "--kill-on-bad-exit=1", *self._ends.add_epilog(srun_options, env)
-        argv = allocation.srun(name, nodes, ranks_per_node, *options, *command)
+        wrapper = sys.executable, "-I", "-S", task.__file__, str(self._ends.warned)
+        argv = allocation.srun(name, nodes, ranks_per_node, *options, *wrapper, *command)
         env["HEADRACE_RESTARTS"] = str(restarts := starts.count(name))
         log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
+
+    def warn(self, number: int | None) -> None:
+        """From now on, no exit ends another process. `number` is None if Slurm's notice is enough."""
+        with suppress(OSError):
+            os.truncate(self._ends.warned, 1)  # which a full disk allows
+        if number:
+            self.signal(number)
 
     def has_finished(self) -> bool:
         """Only if every task has, and none with an error."""
