@@ -31,7 +31,8 @@ def launcher(tmp_path):
     programs = "--simulation", shlex.join(rank), "--training", shlex.join(training(8, VALIDATES))
     with (tmp_path / "output").open("w") as output, free_keepers(1) as keepers:
         settings = {"run": {"keepers": keepers}, "training": {"checkpoint_every_s": 3600}}
-        create_run(run := tmp_path / "run", settings | {"simulation": {"ranks": 1}})
+        (run := tmp_path / "run").mkdir(mode=0o700)
+        create_run(run, settings | {"simulation": {"ranks": 1}})
         process = subprocess.Popen(
             ["env", "--default-signal=INT", *HEADRACE, "run", run, *programs],
             env=os.environ | ENV,

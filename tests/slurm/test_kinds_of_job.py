@@ -34,6 +34,33 @@ def test_a_task_with_its_arrays_id_names_only_itself_and_hurries_if_slurm_is_sil
     assert allocation.seconds_left() < 300 and allocation.living_nodes() == ["node2"]
 
 
+@pytest.mark.parametrize(
+    ("end", "partition", "qos", "notice_s"),
+    [
+        ("$((now + 90))", 600, "", 90),
+        ("NONE", 600, "", 600),
+        ("NONE", 0, "00:05:00", 300),
+        ("NONE", 0, "", 30),
+    ],
+)
+def test_a_notice_has_a_length_with_or_without_a_time_limit(
+    monkeypatch, tmp_path, end, partition, qos, notice_s
+):
+    notice, job = f"7|N/A|UNLIMITED|$now|1|{end}|all|low", "7|N/A|7|N/A|0|node1|1" + "|N/A" * 5
+    answers = {
+        "squeue": f'now=1000; case "$*" in *TimeLeft*) echo "{notice}";; *) echo "{job}";; esac',
+        "scontrol": f"[ $2 = partition ] && echo GraceTime={partition} Hidden=NO || echo $3",
+        "sacctmgr": f"echo {qos}" if qos else "exit 1",
+    }
+    for name, script in answers.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    for name, value in {"SLURM_JOB_NODELIST": "node1", "SLURM_JOB_ID": "7", "PATH": str(tmp_path)}.items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setattr("time.time", lambda: 1000.0)
+    assert (allocation := Allocation()).seconds_left() == notice_s and allocation.is_preempted
+
+
 def test_a_job_takes_nothing_over_from_the_job_that_submitted_it(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
     options = *programs(simulation(), training()), "--ranks-per-node=2"

@@ -38,12 +38,12 @@ def test_at_a_preemption_with_no_time_limit_ranks_behind_a_script_write_their_re
     until(lambda: user.status().get("version", 0) > 2 and len([*here.glob("listening-*")]) == 2)
     site.run("scontrol", "update", "PartitionName=all", "State=DOWN")  # so that the job stays in the queue
     user.preempt(nodes=1)
-    until(lambda: "taking the job's nodes" in user.output(job) and not user.status()["trainers"])
-    until((here / "restart-0").exists)
+    until(lambda: "taking the job's nodes" in user.output(job) and (here / "restart-0").exists())
+    looks = [user.status()["phase"] for _ in range(3)]  # while a job that did not wait would go on
     (here / "go-on").touch()
     until(lambda: user.job(job)["Restarts"] == "1" or "submit it again" in user.output(job))
     assert (here / "restart-1").exists() and "Requeueing" in user.output(job), user.output(job)
-    assert any((user.directory / "carry-over").iterdir())
+    assert looks == ["running"] * 3 and any((user.directory / "carry-over").iterdir())
 
 
 def test_a_stop_that_reaches_no_keeper_is_passed_on_by_the_job(site, tmp_path):

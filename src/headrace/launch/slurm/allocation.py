@@ -15,7 +15,7 @@ from headrace.core.errors import HeadraceError
 from headrace.launch.children import BINDING_VARIABLES
 
 ANSWER_S = 120.0
-HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
+HURRIED_ANSWER_S, GUESSED_LEFT_S, GUESSED_NOTICE_S = 10.0, 120.0, 30
 # What squeue is asked of the job. Its variables cannot be trusted for these, since a job that was submitted
 # from another job inherits all of that one's that Slurm has no reason to overwrite.
 FIELDS = ("ArrayJobID", "ArrayTaskID", "RestartCnt", "NodeList")
@@ -89,12 +89,13 @@ class Allocation:
 
         The query has a short timeout, since it is made when little is left.
         """
+        fields = "TimeLeft", *PREEMPTION_FIELDS, "EndTime", "Partition", "QOS"
         try:
-            rows = self._rows("TimeLeft", *PREEMPTION_FIELDS, timeout_s=HURRIED_ANSWER_S)
-            self.is_preempted = any(map(has_notice, rows))
-            graces = [max(0.0, self._end_time(row["JobID"]) - time.time()) for row in rows if has_notice(row)]
+            rows = self._rows(*fields, timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
+        self.is_preempted = any(map(has_notice, rows))
+        graces = (max(0.0, self._end_of_notice(row) - time.time()) for row in rows if has_notice(row))
         limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
         return min([*map(parse_duration, limited), *graces], default=float("inf"))
 
@@ -176,12 +177,19 @@ class Allocation:
     def cancel(self) -> None:
         self._ask("scancel", self._name)
 
-    def _end_time(self, job: str) -> int:
-        """squeue shows none for a job with no time limit, even once it has had notice."""
-        details = self._ask("scontrol", "show", "job", job, timeout_s=HURRIED_ANSWER_S)
-        if not (found := re.search(r"\bEndTime=(\d+)\s", _record_of(details, job))):
-            raise HeadraceError(f"Cannot read the EndTime in `scontrol show job {job}`: check Slurm.")
-        return int(found[1])
+    def _end_of_notice(self, job: Mapping[str, str]) -> float:
+        """Slurm shows no EndTime for a job with no time limit. Its partition or its QOS has the GraceTime."""
+        if job["EndTime"].isdecimal():
+            return int(job["EndTime"])
+        graces: list[int] = []
+        with suppress(HeadraceError):
+            said = self._ask("scontrol", "show", "partition", job["Partition"], timeout_s=HURRIED_ANSWER_S)
+            graces += map(int, re.findall(r"\bGraceTime=(\d+)", said))
+        with suppress(HeadraceError):  # a site may keep no accounts
+            query = "sacctmgr", "--noheader", "--parsable2", "show", "qos", job["QOS"], "format=GraceTime"
+            said = self._ask(*query, timeout_s=HURRIED_ANSWER_S)
+            graces += map(parse_duration, re.findall(r"(?m)^(?:\d+-)?\d+:\d+:\d+$", said))
+        return int(job["PreemptTime"]) + min(filter(None, graces), default=GUESSED_NOTICE_S)
 
     def _gpu_options(self) -> list[list[str]]:
         """For each component. A step that asks for no GPUs repeats the job's request.
@@ -269,14 +277,9 @@ def has_notice(job: Mapping[str, str]) -> bool:
     return notice.isdecimal() and start.isdecimal() and int(notice) >= int(start)
 
 
-def _record_of(details: str, job: str) -> str:
-    """`scontrol show job` also shows a job's siblings and other components."""
-    return next((part for part in details.split("\n\n") if part.startswith(f"JobId={job} ")), "")
-
-
 def gpus_on_every_node(details: str, job: str) -> int:
-    """From `scontrol -d show job`."""
-    own = _record_of(details, job)
+    """From `scontrol -d show job`, which also shows a job's siblings and other components."""
+    own = next((part for part in details.split("\n\n") if part.startswith(f"JobId={job} ")), "")
     by_node = re.findall(r"(?m)^ +Nodes=.* GRES=(.*)", own)  # such as gpu:a100:2(IDX:0,2),nic:1(IDX:0)
     counts = (re.findall(r"\bgpu:(?:[^:(,]+:)?(\d+)\(", gres) for gres in by_node)
     return min((sum(map(int, each)) for each in counts), default=0)
