@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Saved, Snapshot
+from headrace.core.messages import Reached, Saved, Snapshot
 from tests.protocol.script import Run, story
 from tests.simulator.test_followers import Watcher
 
@@ -48,3 +48,12 @@ def test_a_follower_gets_none_of_them_and_goes_on_after_the_restore():
         assert max(watcher.got) <= finite
         run.until("the follower goes on", lambda: watcher.version > finite)
         assert run.errors == []
+
+
+def test_a_version_that_overflowed_is_not_made_again_for_a_new_trainer():
+    with story(homes=(0,), checkpoint_every_s=8.0) as run:
+        overflow(run, "trainer-0")
+        run.next(Reached, lambda reached: reached.has_overflowed, within_s=20)
+        run.restart("trainer-0")
+        run.until("the run goes back", lambda: run.restores, 10)
+        assert run.restores == [0]

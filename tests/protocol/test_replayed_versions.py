@@ -103,6 +103,23 @@ def test_a_blow_in_the_middle_of_it_undoes_nothing(blow):
         goes_on_with_nothing_undone(run)
 
 
+def test_a_short_cut_from_the_stagers_that_have_the_updates_undoes_nothing():
+    with (
+        patch("headrace.core.settings.memory_budget.MOST_UPDATES", 4),
+        patch("headrace.core.settings.memory_budget.JOINING_UPDATES", 4),
+        story(homes=(0, 1, 2, 3)) as run,
+    ):
+        run.train(40)
+        run.kill(*(post.name for post in run.site.of("trainer")))
+        machines = [run.site.posts[f"stager-{n}"].process.machine for n in range(4)]
+        run.cut(machines[0], machines[1:])
+        start_anew(run)
+        run.wait(12)
+        run.site.network.cuts.clear()
+        run.start("trainer-1", "trainer-2", "trainer-3")
+        goes_on_with_nothing_undone(run)
+
+
 @pytest.mark.parametrize(("load_s", "update_s"), [(4.0, 0.3), (12.0, 0.3), (0.0, 6.0)])
 def test_a_slow_one_is_waited_for_though_its_updates_come_a_few_at_a_time(load_s, update_s):
     with (

@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 import torch
 
@@ -49,3 +50,53 @@ def test_a_script_that_takes_part_in_the_step_may_prune(options):
     assert not replica.has_overflowed()
     model.weight.data[0, 1] = math.inf
     assert replica.has_overflowed()
+
+
+class Wrapper(torch.optim.Optimizer):
+    def __init__(self, parameters, lr):
+        self.inner = torch.optim.SGD(parameters, lr)
+        self.param_groups, self.state, self.defaults = self.inner.param_groups, self.inner.state, {}
+
+    def step(self):
+        self.inner.step()
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, state):
+        self.inner.load_state_dict(state)
+
+
+def prune(optimizer):
+    optimizer.param_groups[0]["params"][0].data[0, 1] = -math.inf
+
+
+@pytest.mark.parametrize("width", [4, 1024])  # the wider is stepped natively
+@pytest.mark.parametrize(
+    ("optimizer", "hooks"),
+    [
+        (torch.optim.SGD, StepHooks(before=lambda _: None)),
+        (torch.optim.SGD, StepHooks(before=prune)),
+        (torch.optim.SGD, StepHooks(after=prune)),
+        (OwnSGD, StepHooks()),
+        (Wrapper, StepHooks()),
+    ],
+)
+def test_a_stock_step_that_reaches_minus_infinity_has_overflowed_whatever_runs_around_it(
+    width, optimizer, hooks
+):
+    model = torch.nn.Linear(width, width)
+    replica = TorchReplica(model, optimizer(model.parameters(), 1e12), hooks=hooks)
+    replica.start()
+    sound, mean = replica.save(), np.ones(replica.spec.elements, "f4")
+    replica.apply(mean, 1.0)
+    assert not replica.has_overflowed()
+    mean[0] = 1e30
+    replica.keep_copy()
+    replica.apply(mean, 1.0)
+    assert model.weight[0, 0] == -math.inf and replica.has_overflowed()
+    replica.put_back()
+    assert not replica.has_overflowed()
+    replica.apply(mean, 1.0)
+    replica.load(sound)
+    assert not replica.has_overflowed()

@@ -45,6 +45,12 @@ def test_a_repeat_gives_the_same_state_and_leaves_the_copy(name, how):
     assert replica.check_digest() == again[2].base_state
 
 
+def test_a_buffer_that_is_a_view_of_a_weight_is_no_fault():
+    pair, again, held = updated(change=lambda model: model.register_buffer("row", model[0].data[0]))
+    pair.replica.repeat(*again)
+    assert pair.replica.digest() == pair.replica.check_digest() == held
+
+
 def test_it_writes_to_no_large_tensor(monkeypatch):
     pair, again, _ = updated(fused=True)
     written = []

@@ -184,8 +184,16 @@ class Shrinking(optim.lr_scheduler.StepLR):
         self.optimizer.param_groups[0]["params"][0].data.mul_(0.5)
 
 
-def test_what_a_scheduler_writes_is_in_the_digest(pieces):
-    pair = Pair(fused=True, schedule=lambda each: Shrinking(each, 1))
+def shrinking_by_a_function(optimizer):
+    weight = optimizer.param_groups[0]["params"][0]
+    return optim.lr_scheduler.LambdaLR(
+        optimizer, lambda _: weight.data.clamp_(-1, 1).numel() / weight.numel()
+    )
+
+
+@pytest.mark.parametrize("schedule", [lambda each: Shrinking(each, 1), shrinking_by_a_function])
+def test_what_a_scheduler_writes_is_in_the_digest(pieces, schedule):
+    pair = Pair(fused=True, schedule=schedule)
     for number in range(3):
         pair.step(number)
     assert pieces

@@ -214,6 +214,7 @@ class LogState(Struct):
     forgetting: ForgettingBook = field(default_factory=ForgettingBook)
     grades: Grades = field(default_factory=Grades)
     relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
+    has_overflowed: bool = False  # a trainer has found that of a version since the last commit or restore
 
     @property
     def closed(self) -> bool:
@@ -417,6 +418,7 @@ class LogState(Struct):
             case Scored(report=report) if report:
                 self.reports = [*self.reports[1 - MAX_REPORTS :], report]
             case Commit(file, used_since=used_since):
+                self.has_overflowed = False
                 self.undone = replace(self.undone, retraining=entry.retraining)
                 if file.number == self.restore[0]:  # only its commit says what a retrain undoes
                     self._recount_training_on()
@@ -465,6 +467,7 @@ class LogState(Struct):
             outage.offered |= batch.counts.get("offered", 0) > 0
         account.holding += batch.counts.get("holding", 0)
         self._add(batch.counts)
+        self.has_overflowed |= "overflowed" in batch.counts
         for feeder in batch.superseded:  # it may have died before any keeper heard of it
             unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
             self.accounts.setdefault(feeder, unheard).has_heir = True
@@ -535,7 +538,7 @@ class LogState(Struct):
                 if first < (end := min(version.decision.restores + 1, number)):
                     self.trained_on.append((first, end))
             self.uncommitted, self.restore = [], (number, version.decision.restores)
-            self.lost_nodes, self.losses = {}, []
+            self.lost_nodes, self.losses, self.has_overflowed = {}, [], False
             self.undone = self.undone.after_restore(number, version.decision.restores)
             self._forget_undone_scores()
             self._recount_training_on()

@@ -18,6 +18,7 @@ from headrace.core.settings.retraining import AWAITS_RETRAIN, AWAITS_RETRAIN_S
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.absences import Absences
+from headrace.protocol.recovery.catch_up import has_update
 from headrace.protocol.recovery.commits import Commits
 from headrace.protocol.recovery.replays import Replays
 from headrace.protocol.recovery.schedule_events import (
@@ -152,7 +153,9 @@ class Restores:
 
     @property
     def _may_replay(self) -> bool:
-        return self._absences.is_patient and not self._rounds.is_stuck
+        """Weights that have overflowed would only do so again."""
+        is_sound = not (self._rounds.is_stuck or self._commit_log.log_state.has_overflowed)
+        return self._absences.is_patient and is_sound
 
     def _may_be_retrained(self, now: Instant) -> bool:
         earlier = self._commit_log.pointer.history[:-1]
@@ -191,6 +194,9 @@ class Restores:
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
+        lacked = {status.catch_up.lacks for status in statuses} - {0}
+        if self._may_replay and any(has_update(each, version) for version in lacked for each in statuses):
+            return self._config.training.wait_for_node_s  # only a link is missing
         is_hopeless = len(statuses) == len(self._membership.seen) and not any(map(self._may_revive, statuses))
         return NO_STATE_ANYWHERE_S if is_hopeless else NO_REPLICA_SHARE * self._config.run.lost_after_s
 

@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from typing import Any
 
 import lightning.pytorch as pl
+from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import LONGEST_METRIC_NAME
@@ -44,6 +45,7 @@ class Schedules:
         self._module = module
         self._configs = configs
         self._schedulers = [config.scheduler for config in configs]  # for `schedulers.parts_of`
+        self.runs_script = is_overridden("lr_scheduler_step", module)
         self._intervals = [_versions_between_steps(config, module.trainer) for config in configs]
         self._unseen: set[str] = set()
         self._owed: list[int] = []  # places in `_late`

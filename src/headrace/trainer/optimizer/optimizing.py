@@ -160,7 +160,7 @@ def has_stock_step(optimizer: Optimizer) -> bool:
         # Nesterov's momentum is added into the gradient, and a fused step unscales it in place.
         and not any(group.get("nesterov") or group.get("differentiable") for group in optimizer.param_groups)
         and getattr(optimizer, "grad_scale", None) is None
-        and _is_stock(optimizer.step)
+        and is_stock(optimizer.step)
     )
 
 
@@ -185,7 +185,7 @@ def is_pytorchs_own(optimizer: Optimizer) -> bool:
     No trial can show that of another class, which may do otherwise from any later step on.
     """
     kind = type(optimizer)
-    return f"{kind.__module__}.".startswith("torch.optim.") and _is_stock(kind.step)
+    return f"{kind.__module__}.".startswith("torch.optim.") and is_stock(kind.step)
 
 
 def has_step_hooks(optimizer: Optimizer) -> bool:
@@ -197,7 +197,7 @@ def has_step_hooks(optimizer: Optimizer) -> bool:
     return any(step_hook_tables(optimizer)) or not (own is None or by_scheduler)
 
 
-def _is_stock(step: Any) -> bool:
+def is_stock(step: Any) -> bool:
     """Whether it is PyTorch's own function, inside none but PyTorch's own wrappers, such as a scheduler's."""
     while step is not None:
         module = getattr(step, "__globals__", {}).get("__name__", "")  # `wraps` copies `__module__`, not this

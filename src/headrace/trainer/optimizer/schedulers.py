@@ -32,6 +32,14 @@ def _is_scheduler(value: Any) -> bool:
     return hasattr(type(value), "step") and hasattr(type(value), "state_dict") and not is_other
 
 
+def _may_run_script(part: Any) -> bool:
+    """In doubt it does. A scheduler of Headrace's that only steps others says so itself."""
+    if not type(part).__module__.startswith("torch."):
+        return not type(part).__module__.startswith("headrace.") or getattr(part, "runs_script", True)
+    functions = (each for each in optimizing.contents(vars(part)) if callable(each))
+    return not all(str(getattr(each, "__module__", "")).startswith("torch.") for each in functions)
+
+
 def annealed_in_place(name: str) -> HeadraceError:
     return HeadraceError(
         f"The scheduler changes its `{name}` in place, but is given a copy of that whenever a trainer joins "
@@ -58,6 +66,7 @@ class Scheduling:
         self._shared = {
             name for each in self._users for name in vars(each) if sys.getrefcount(vars(each)[name]) > 2
         }
+        self.runs_script = any(map(_may_run_script, parts))  # a step may, and so write to anything
         self.has_function = bool(functions or snapshot.local_values(self.state())) or any(
             isinstance(part, ProgressLR) for part in parts
         )

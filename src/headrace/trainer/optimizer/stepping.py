@@ -16,6 +16,7 @@ from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
 from headrace.trainer.optimizer.shared_settings import SharedSettings
+from headrace.trainer.state.overflow import OverflowCheck
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 
@@ -48,6 +49,7 @@ class Stepping:
         clip_norm: float | None,
         ema_decay: float | None,
         restart_schedule: int = 0,
+        has_hooks: bool = False,
     ) -> None:
         """`parameters` are the model's, and any others that the optimizer has."""
         self.model, self.optimizer, self.scheduler = model, optimizer, scheduler
@@ -56,6 +58,7 @@ class Stepping:
         self.may_sweep = self.hides_mean and gradients.torch_dtype is torch.float32
         self.generator = torch.Generator()  # for whatever the script's code draws in a step
         self.costs = CostlyLines()
+        self.overflow = OverflowCheck(gradients.parameters, optimizer, has_hooks)
         self._shared = SharedSettings(optimizer)
         self.scheduling = Scheduling(scheduler, self._loaded_apart, self.generator)
         self.hyperparameters = Hyperparameters(
@@ -107,7 +110,11 @@ class Stepping:
         read_only = not hooks and optimizing.only_reads_gradients(optimizer)
         self.gradients.install(vector, self._clip_norm, read_only)
         may_draw = hooks or optimizing.has_step_hooks(optimizer) or not optimizing.is_pytorchs_own(optimizer)
-        with drawing_from(self.generator) if may_draw else nullcontext(), self._shared.settling_doubts():
+        with (
+            drawing_from(self.generator) if may_draw else nullcontext(),
+            self._shared.settling_doubts(),
+            self.overflow.watching_calls(),
+        ):
             hooks.step(optimizer)
 
     def _step_unseen(self, vector: NDArray[Any], guard: StepGuard) -> None:
@@ -145,14 +152,15 @@ class Stepping:
             is_usual = len(args) == 1 and not kwargs and optimizing.has_stock_step(optimizer)
             possible = sweep.plan(optimizer, trained, plain.values()) if is_usual else []
             planned = [each for each in possible if each.number in plain]
-            hashed = self._sweep(planned, sweep.reader_of(plain, vector), guard)
-            for each in planned:
-                each.written[0].grad = None
-            with (
-                nullcontext() if is_usual else drawing_from(self.generator),
-                optimizing.hooks_suspended(optimizer),
-            ):
-                optimizer.step(*args[1:], **kwargs)
+            with self.overflow.watching_step():
+                hashed = self._sweep(planned, sweep.reader_of(plain, vector), guard)
+                for each in planned:
+                    each.written[0].grad = None
+                with (
+                    nullcontext() if is_usual else drawing_from(self.generator),
+                    optimizing.hooks_suspended(optimizer),
+                ):
+                    optimizer.step(*args[1:], **kwargs)
             for each in planned:
                 each.written[0].grad = plain[each.number]
             guard.after_step(hashed, hooks.any_after(optimizer))

@@ -69,7 +69,7 @@ def plan(optimizer: Optimizer, trained: list[Tensor], gradients: Iterable[Tensor
                     swept.append(Swept(numbers[id(parameter)], rule, written, steps, is_fused))
     own = [t for each in swept for t in (*each.written[1:], each.steps) if t is not None]
     is_each_once = len({each.number for each in swept}) == len(swept)
-    return swept if swept and is_each_once and _lie_apart([*trained, *own, *gradients]) else []
+    return swept if swept and is_each_once and lie_apart([*trained, *own, *gradients]) else []
 
 
 def takes_most(optimizer: Optimizer, trained: list[Tensor], with_moments: bool = False) -> bool:
@@ -223,7 +223,7 @@ def are_plain(written: list[Any]) -> bool:
     )
 
 
-def _lie_apart(tensors: list[Tensor]) -> bool:
+def lie_apart(tensors: list[Tensor]) -> bool:
     if not all(type(each) in (Tensor, torch.nn.Parameter) for each in tensors):
         return False
     extents = sorted(

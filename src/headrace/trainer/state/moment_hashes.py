@@ -12,7 +12,6 @@ import torch
 from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
-from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.optimizer.sweep import is_large
@@ -44,8 +43,7 @@ class MomentHashes:
         self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
         self._wired: list[tuple[Tripwire, int]] = []  # each with its hash
-        kinds = map(type, parts_of(stepping.scheduler))
-        self._is_scheduler_stock = all(kind.__module__.startswith(("torch.", "headrace.")) for kind in kinds)
+        self._scheduler_runs_script = stepping.scheduling.runs_script
 
     def note_step(self, hashed: list[tuple[Tensor, int]], sets_wires: bool, script_runs: bool) -> None:
         """Before the script's code runs again. `script_runs` if some is known to, before the next digest."""
@@ -58,7 +56,7 @@ class MomentHashes:
                 and (wire := tripwire_on(tensor))
             ):
                 self._wired.append((wire, value))
-            elif self._is_scheduler_stock and not script_runs:
+            elif not (script_runs or self._scheduler_runs_script):
                 self._stepped.append((tensor, Hashed.of(tensor, value)))
 
     def presume(self, hashed: Iterable[tuple[Tensor, int]]) -> None:

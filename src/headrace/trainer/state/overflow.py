@@ -5,31 +5,76 @@ at, and only for more such values than they had as the script built them or as t
 loaded is sound by the same rule, since weights that have overflowed are never saved.
 
 A script that takes part in the step, by a hook or an optimizer of its own, may also prune a weight by setting
-it to -inf. There, only NaN and +inf count.
+it to -inf. There, -inf counts only if it came about within the step of one of PyTorch's own optimizers.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import Any
 
 import torch
 from torch import Tensor
-from torch.optim import Optimizer
+from torch.optim import Adam, AdamW, Optimizer
 
+from headrace.trainer.optimizer import optimizing
 from headrace.trainer.team.tensors import local
 
 
 class OverflowCheck:
     def __init__(self, trained: Sequence[Tensor], optimizer: Optimizer, has_hooks: bool) -> None:
-        self._trained = trained
+        self._trained, self._optimizer = trained, optimizer
         self._may_prune = has_hooks or not type(optimizer).__module__.startswith("torch.optim.")
         self._accepted = [(0, 0)] * len(trained)
+        self._has_stepped_over = False  # to -inf, where that is not counted
+        self._had_stepped_over = False  # before the last update
+        self._before_step = 0  # the values of -inf, among the weights of the optimizer that is stepping
 
     def accept(self) -> None:
         """The weights are the script's own, or a snapshot's."""
         self._accepted = [*map(self._count, self._trained)]
+        self._has_stepped_over = self._had_stepped_over = False
 
     def has_overflowed(self) -> bool:
         pairs = zip(map(self._count, self._trained), self._accepted, strict=True)
-        return any(now[0] > before[0] or now[1] > before[1] for now, before in pairs)
+        has_more = any(now[0] > before[0] or now[1] > before[1] for now, before in pairs)
+        # A hook may have mended what the step did.
+        return has_more or (self._has_stepped_over and _minus_infinities(self._trained) > 0)
+
+    def begin_update(self) -> None:
+        self._had_stepped_over = self._has_stepped_over
+
+    def undo_update(self) -> None:
+        self._has_stepped_over = self._had_stepped_over
+
+    @contextmanager
+    def watching_calls(self) -> Iterator[None]:
+        """Around code of the script's, which calls `step` on PyTorch's optimizers."""
+        with ExitStack() as hooks:
+            for each in optimizing.optimizers_in(self._optimizer):
+                if self._is_watched(each):
+                    hooks.enter_context(each.register_step_pre_hook(self._note_before))
+                    hooks.enter_context(each.register_step_post_hook(self._note_after))
+            yield
+
+    @contextmanager
+    def watching_step(self) -> Iterator[None]:
+        """Around the optimizer's step alone, whoever makes it."""
+        if is_watched := self._is_watched(self._optimizer):
+            self._note_before(self._optimizer)
+        yield
+        if is_watched:
+            self._note_after(self._optimizer)
+
+    def _is_watched(self, optimizer: Optimizer) -> bool:
+        """It takes two passes over the weights, so not where the step cannot overflow."""
+        is_stock = isinstance(optimizer, Optimizer) and optimizing.is_stock(type(optimizer).step)
+        return self._may_prune and is_stock and not _takes_small_steps(optimizer)
+
+    def _note_before(self, optimizer: Optimizer, *_: Any) -> None:
+        self._before_step = _minus_infinities(optimizing.parameters_of(optimizer))
+
+    def _note_after(self, optimizer: Optimizer, *_: Any) -> None:
+        self._has_stepped_over |= _minus_infinities(optimizing.parameters_of(optimizer)) > self._before_step
 
     @torch.no_grad()
     def _count(self, weight: Tensor) -> tuple[int, int]:
@@ -39,6 +84,22 @@ class OverflowCheck:
             return 0, 0
         infinite = values.isinf() if values.is_complex() or not self._may_prune else values.isposinf()
         return int(values.isnan().sum()), int(infinite.sum())
+
+
+def _takes_small_steps(optimizer: Optimizer) -> bool:
+    """Adam divides by the gradient's size, so it moves a weight by little more than its rate."""
+    return isinstance(optimizer, Adam | AdamW) and all(
+        isinstance(rate := group["lr"], float | int) and rate * (1 + group["weight_decay"]) <= 1
+        for group in optimizer.param_groups
+    )
+
+
+@torch.no_grad()
+def _minus_infinities(weights: Sequence[Tensor]) -> int:
+    values = [each for each in map(_values_of, weights) if each.is_floating_point()]
+    if not values or torch.stack(torch._foreach_norm(values)).isfinite().all():  # an accelerator waits once
+        return 0
+    return sum(int(each.isneginf().sum()) for each in values)
 
 
 def all_finite(tensor: Tensor) -> bool:

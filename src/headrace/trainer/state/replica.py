@@ -50,7 +50,7 @@ from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
-from headrace.trainer.state.overflow import OverflowCheck, all_finite
+from headrace.trainer.state.overflow import all_finite
 from headrace.trainer.state.repeating_step import RepeatingStep, Spared, to_spare
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
@@ -100,13 +100,12 @@ class TorchReplica:
         if gradients.blocks and not int8.NATIVE:
             log.warning("The int8 wire is slow without C: install headrace again where there is a compiler")
         self._stream = GradientStream(gradients, partial(self.device.writer, gradients))
-        self._stepping = Stepping(
-            model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
-        )
+        settings = clip_norm, ema_decay, restart_schedule, bool(hooks)
+        self._stepping = Stepping(model, optimizer, scheduler, self._parameters, gradients, *settings)
         self.costs = self._stepping.costs
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
         self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
-        self._overflow = OverflowCheck(trained, optimizer, bool(hooks))
+        self._overflow = self._stepping.overflow
         self._copy = self.state.new_copy()
         self._stepped_forms: list[Form] = []  # of the copy's tensors, once the optimizer has stepped
         self._repeating: dict[int, Spared] | None = None  # during a repeat: what has not been put back
@@ -309,6 +308,7 @@ class TorchReplica:
         state.form.check_strides()
         if self._moments:
             guard = self._guard_of(self._moments, token)
+        self._overflow.begin_update()
         self._stepping.adopt()
         state.buffers.advance(vector, decision.maxima if decision else ())
         self.discard()
@@ -357,6 +357,7 @@ class TorchReplica:
         self.state.form.check_trained()
         self._before_change()
         self._copy.put_back(but)
+        self._overflow.undo_update()
         self.state.revert()
         self.state.settle()
         self.state.form.note_strides()
