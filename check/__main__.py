@@ -6,6 +6,7 @@ It exits with 1 on any violation, and with 2 if the check itself failed.
 import argparse
 import json
 import shutil
+import signal
 import sys
 import tempfile
 import traceback
@@ -48,6 +49,7 @@ def parse() -> argparse.Namespace:
 
 def main() -> int:
     args = parse()
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # under `&`, its trainers would ignore Ctrl-C
     root = (args.judge or args.keep or Path(tempfile.mkdtemp(prefix="headrace-check-"))).resolve()
     try:
         if not args.judge:
