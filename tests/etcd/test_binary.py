@@ -19,7 +19,7 @@ def bare_machine(tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "prefix", str(tmp_path / "venv"))
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.21", "3.5.0", "3.5.1", "3.5.5"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.21", "3.5.0", "3.5.1", "3.5.5", "3.5.6"])
 def test_an_unsafe_version_is_refused_and_passed_over(tmp_path, version):
     etcd_of_version(tmp_path / "path", version)
     with pytest.raises(HeadraceError, match=f"{version}, which can corrupt data"):
@@ -35,7 +35,7 @@ def test_one_that_cannot_serve_on_a_socket_is_refused(tmp_path, version):
         find_etcd()
 
 
-@pytest.mark.parametrize("version", ["3.4.22", "3.4.27", "3.5.6", "3.5.16"])
+@pytest.mark.parametrize("version", ["3.4.22", "3.4.27", "3.5.7", "3.5.16"])
 def test_a_safe_version_on_the_path_comes_first(tmp_path, version):
     etcd_of_version(tmp_path / "venv/bin", "3.4.23")
     on_path = etcd_of_version(tmp_path / "path", version)

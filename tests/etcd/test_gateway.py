@@ -57,9 +57,9 @@ def test_large_values_and_many_keys(single, monkeypatch):
     monkeypatch.setattr(
         pool, "start", lambda call, s, start=pool.start: (deadlines_s.append(s), start(call, s))
     )
-    puts = {"head": os.urandom(12 << 20)} | {f"k{i}": os.urandom(100) for i in range(600)}
+    puts = {"head": os.urandom(7 << 20)} | {f"k{i}": os.urandom(100) for i in range(600)}
     single.call(single.gateway.swap, 0, puts, [])
-    assert max(deadlines_s) > 3600 + 3  # its size has earned it more time
+    assert max(deadlines_s) > 3600 + 2  # its size has earned it more time
     single.until(lambda: single.read()[1] == puts)
     single.call(single.gateway.swap, single.read()[0], {"head": b""}, list(puts))
     single.until(lambda: single.read()[1] == {"head": b""})

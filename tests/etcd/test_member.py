@@ -341,3 +341,9 @@ def test_a_learner_that_never_catches_up_makes_way_for_the_next(new_cluster, mon
     cluster.start(3)
     cluster.size = 4
     assert len(cluster.voters()) == 4
+
+
+def test_a_frozen_member_fails_its_keepers_own_read(trio):
+    trio.until(lambda: trio.call(trio.gateway.read_own))
+    trio.signal(0, signal.SIGSTOP)
+    trio.until(lambda: not trio.call(trio.gateway.read_own))

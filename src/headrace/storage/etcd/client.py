@@ -22,9 +22,11 @@ from typing import Any
 import h11
 import msgspec
 
+from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.settings import (
+    MOST_REQUEST_BYTES,
     SLOW_SYNC_S,
     Address,
     Resolved,
@@ -323,12 +325,14 @@ class ConnectionPool:
 
 PROBE_EVERY_S, HASTY_PROBE_EVERY_S = 0.1, 0.02
 MIN_PROBE_DEADLINE_S, MIN_DEADLINE_S, MAX_DEADLINE_S = 0.2, 0.4, 5.0
+OWN_DEADLINE_S = 2.0
 SLOWEST_BYTES_PER_S = 4e6
 REFUSAL_DELAY_S = 0.02  # so that a caller who retries at once does not spin
 AVOID_LEADER_S = 2.0
 COMPACT_EVERY_S, SLOW_DISK_COMPACT_EVERY_S = 1.0, 10.0  # each takes two syncs, in which no swap is applied
 TIMEOUTS_BEFORE_MOVING = 2  # a member whose disk hangs still answers the probe
 POINTER = POINTER_KEY.encode()
+KEY_OVERHEAD_BYTES = 128  # covers a key's framing, and the request's own
 
 
 class Deadline:
@@ -351,9 +355,10 @@ class EtcdClient:
         self._run, run = run, located(run)
         self._peer_urls = [address.url for address in peer_addresses(run)]
         self.count = len(self._peer_urls)
-        self._pool = ConnectionPool(
-            client_addresses(run), write_credentials(run, index).client_context(), host
-        )
+        context = write_credentials(run, index).client_context()
+        self._pool = ConnectionPool(client_addresses(run), context, host)
+        # Apart, so that it never takes the place of a connection that the next swap would use.
+        self._own = ConnectionPool([client_addresses(run)[index]], context, host)
         self._deadline, self._probe_deadline = Deadline(MIN_DEADLINE_S), Deadline(MIN_PROBE_DEADLINE_S)
         self._deadline_of_one = Deadline(MIN_DEADLINE_S)  # apart, or a paused member would stretch the swaps'
         self._timeouts = self._followed_term = 0
@@ -383,6 +388,12 @@ class EtcdClient:
         body = msgspec.json.encode({"key": b"\0", "range_end": b"\0"})
         self._pool.start(Call(member, "/v3/kv/range", body, ended), self._deadline_of_one.seconds)
 
+    def read_own(self, done: Callable[[bool], None]) -> None:
+        """Whether our own member answers a read, for which it must vote and have applied every swap."""
+        body = msgspec.json.encode({"key": POINTER, "count_only": True})
+        call = Call(0, "/v3/kv/range", body, lambda ended: done(ended.answer is not None))
+        self._own.start(call, OWN_DEADLINE_S)
+
     @property
     def current(self) -> int:
         return self._member
@@ -400,6 +411,8 @@ class EtcdClient:
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
     ) -> None:
+        """Raises HeadraceError, which ends the keeper, if etcd would refuse it at every try."""
+        _check_size(puts, deletes)
         request = {
             "compare": [{"key": POINTER, "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}],
             "success": [
@@ -495,6 +508,17 @@ class EtcdClient:
         ]
         self._keepers = {member.id: self._peer_urls.index(member.peer_url) for member in members}
         self._host.after(PROBE_EVERY_S, self._probe)
+
+
+def _check_size(puts: dict[str, bytes], deletes: list[str]) -> None:
+    nbytes = sum(map(len, puts.values())) + sum(len(key) + KEY_OVERHEAD_BYTES for key in (*puts, *deletes))
+    if nbytes > MOST_REQUEST_BYTES:
+        largest = max(puts, key=lambda key: len(puts[key]))
+        raise HeadraceError(
+            f"The run's state needs {nbytes / 1e6:.1f} MB in etcd, which takes only "
+            f"{MOST_REQUEST_BYTES / 1e6:.1f}; `{largest}` is the largest part. No commit is lost. Start this "
+            "keeper again and, if this recurs, start a new run from the weights that `headrace export` saves."
+        )
 
 
 def _contents(answer: Answer) -> Contents:

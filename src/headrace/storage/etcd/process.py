@@ -34,6 +34,7 @@ from urllib.parse import urlsplit
 import msgspec
 import xxhash
 
+from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import PinnedRun, Run
 from headrace.storage.etcd import doorman
@@ -68,9 +69,10 @@ from headrace.transport.keeper_addresses import keeper_addresses, located
 log = logging.getLogger(__name__)
 
 # Finding the program. Releases before 3.4.22, and 3.5.0 to 3.5.5, can leave members silently different
-# after a crash. From 3.4.28 on, that line's gateway names a Unix socket in a form that its gRPC refuses.
+# after a crash, and 3.5.6 can refuse to start after a torn last record. From 3.4.28 on, that line's gateway
+# names a Unix socket in a form that its gRPC refuses.
 
-WANTED = "etcd 3.4.22 to 3.4.27, or 3.5.6 or later"
+WANTED = "etcd 3.4.22 to 3.4.27, or 3.5.7 or later"
 NO_SOCKET = (3, 4, 28), (3, 5, 0)  # from, and until
 BY_HAND = f"put {WANTED} on PATH (see https://etcd.io/docs/latest/install/)"
 
@@ -86,7 +88,7 @@ def version_of(binary: Path) -> tuple[int, ...] | None:
 
 
 def is_safe(version: tuple[int, ...]) -> bool:
-    return (3, 4, 22) <= version < NO_SOCKET[0] or version >= (3, 5, 6)
+    return (3, 4, 22) <= version < NO_SOCKET[0] or version >= (3, 5, 7)
 
 
 def find_etcd() -> Path:
@@ -488,15 +490,19 @@ class EtcdSupervisor:
             self._await_learners_place(peer)
         if member and (member.has_started or self._rejected):
             log.warning("etcd's data here is missing, old or damaged: joining again as a new member")
-            self._learner_mark.touch()
+            self._mark_learner()
             peer.remove(member)
             member = None
         self._log, self._rejected = None, False
         if not member or member.is_learner:
-            self._learner_mark.touch()
+            self._mark_learner()
         if not member:
             peer.add_learner(self._url)
         return [other.peer_url for other in peer.members()]
+
+    def _mark_learner(self) -> None:
+        self._learner_mark.touch()
+        durable.sync_folder(self._learner_mark.parent)
 
     def _await_learners_place(self, peer: AdminClient) -> None:
         """etcd takes one learner at a time, so one that is stuck or gone must make way. Raises NoAnswer.
@@ -595,7 +601,7 @@ class EtcdSupervisor:
                 log.info("etcd here has caught up, and votes again")
         except NoAnswer:
             return False
-        self._learner_mark.unlink(missing_ok=True)
+        durable.remove(self._learner_mark)
         self._give_way_after_s, self._learners_turn_s = GIVE_WAY_AFTER_S, LEARNERS_TURN_S
         return True
 

@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
-from headrace.core import memory_files
+from headrace.core import durable, memory_files
 from headrace.core.settings.run import Run
 from headrace.transport.certificates import derive_certificates
 from headrace.transport.sockets import is_own_public_name
@@ -126,13 +126,7 @@ def _credentials_on_disk(directory: Path, contents: Sequence[bytes]) -> Credenti
     paths = Credentials(directory / "authority.pem", directory / "certificate.pem", directory / "key.pem")
     for path, content in zip(paths, contents, strict=True):
         if not path.exists() or path.read_bytes() != content:
-            descriptor, draft = tempfile.mkstemp(dir=directory)  # its mode is 0600
-            try:
-                with open(descriptor, "wb") as file:
-                    file.write(content)
-                os.replace(draft, path)
-            finally:
-                Path(draft).unlink(missing_ok=True)
+            durable.write(path, content)
     return paths
 
 
@@ -150,6 +144,9 @@ def _file_in_memory(content: bytes) -> Path:
 # is sent the database, which is about as large as these entries are.
 KEPT_ENTRIES = 1000
 
+# etcd 3.4 confirms a request of any size that it is allowed, but reads none of over 10 MB back from its log.
+MOST_REQUEST_BYTES = 8 << 20
+
 SETTINGS = {
     "heartbeat-interval": 20,
     "election-timeout": 200,
@@ -161,7 +158,7 @@ SETTINGS = {
     "max-snapshots": 2,
     "max-wals": 2,
     "quota-backend-bytes": 8 << 30,
-    "max-request-bytes": 16 << 20,
+    "max-request-bytes": MOST_REQUEST_BYTES,
     "max-txn-ops": 16384,
     # The check refuses any new member while another is down. A learner cannot cost the quorum.
     "strict-reconfig-check": False,
