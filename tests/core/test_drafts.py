@@ -1,3 +1,5 @@
+import errno
+import fcntl
 import os
 import subprocess
 import sys
@@ -29,7 +31,7 @@ def files_in(directory, pattern="*"):
 def export(directory):
     with draft_in(directory) as draft:
         fill(draft, NEW)
-        publish(draft, ["*.table"], turn=directory)
+        publish(draft, ["*.table"], turn=directory.parent)
 
 
 def test_a_set_of_files_replaces_the_whole_earlier_set_and_nothing_else(tmp_path):
@@ -70,3 +72,16 @@ def test_drafts_that_may_be_in_use_are_left_alone(tmp_path):
     with draft_in(tmp_path) as live:
         export(tmp_path)
         assert {path.name for path in tmp_path.glob(".*")} == {live.name, ".exporting-another-machine@today"}
+
+
+def test_exports_take_turns_where_only_a_file_that_is_open_for_writing_can_be_locked(tmp_path, monkeypatch):
+    locked = []
+
+    def flock_as_on_nfs(descriptor, how):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY:
+            raise OSError(errno.EBADF, "Bad file descriptor")
+        locked.append(Path(os.readlink(f"/proc/self/fd/{descriptor}")).parent)
+
+    monkeypatch.setattr(fcntl, "flock", flock_as_on_nfs)
+    export(tmp_path)
+    assert locked == [tmp_path.parent]

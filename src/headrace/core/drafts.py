@@ -11,7 +11,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-PREFIX = ".exporting-"
+from headrace.core import durable
+
+PREFIX, LOCK_FILE = ".exporting-", "export.lock"
 ABANDONED_S = 86_400.0  # for a draft of another machine, whose lock may not be seen from here
 
 
@@ -36,23 +38,24 @@ def replacing(path: Path) -> Iterator[BinaryIO]:
     with draft_in(path.parent) as draft:
         with (draft / path.name).open("wb") as file:
             yield file
-        _seal(draft / path.name).replace(path)
+        durable.rename(_seal(draft / path.name), path, is_synced=True)
 
 
 def publish(draft: Path, patterns: Iterable[str], turn: Path) -> None:
     """Moves a draft's files beside it, in place of all that match the patterns.
 
     No old file ever stands beside a new one, and an error or an interrupt puts the old ones back. Processes
-    take turns by a lock on `turn`, which other users must be unable to open.
+    take turns by a lock in the folder `turn`, which other users must be unable to open.
     """
     directory, new = draft.parent, [_seal(file) for file in draft.iterdir()]
     aside = Path(tempfile.mkdtemp(dir=draft))
-    with _lock(turn):
+    with _lock(_lock_file(turn)):
         old = {file for pattern in patterns for file in directory.glob(pattern) if not file.is_dir()}
         moves = [(file, aside / file.name) for file in old] + [(file, directory / file.name) for file in new]
         try:
             for source, target in moves:
                 source.replace(target)
+            durable.sync_folder(directory)
         except BaseException:
             for source, target in reversed(moves):
                 if not os.path.lexists(source):
@@ -62,9 +65,16 @@ def publish(draft: Path, patterns: Iterable[str], turn: Path) -> None:
 
 def _seal(file: Path) -> Path:
     file.chmod(0o600)
-    with file.open("rb") as opened:
-        os.fsync(opened)  # or a power cut could leave an empty file in an earlier one's place
+    durable.sync(file)
     return file
+
+
+def _lock_file(folder: Path) -> Path:
+    """On NFS a folder's lock holds on one machine only. That must do if nothing can be written there."""
+    with suppress(OSError):
+        (folder / LOCK_FILE).touch(0o600)
+        return folder / LOCK_FILE
+    return folder
 
 
 def _own_prefix() -> str:
@@ -86,7 +96,8 @@ def _sweep(directory: Path) -> None:
 def _lock(path: Path, flags: int = 0) -> Iterator[bool | None]:
     """False if another process has it, or it is gone. None if its file system has no locks."""
     try:
-        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        # NFS gives this lock only on a file that is open for writing, which a folder cannot be.
+        descriptor = os.open(path, (os.O_RDONLY if path.is_dir() else os.O_RDWR) | os.O_NONBLOCK)
     except FileNotFoundError:
         yield False
         return

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 import tomlkit
 
+from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
 from headrace.core.settings.run import Run, check_has_locks, check_settled, locked
@@ -121,7 +122,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
                 raise HeadraceError(f"Cannot write in {mark.parent}: check its file system, and try again.")
             if begun:
                 _write(unused_mark(run, index), b"")
-            mark.unlink()
+            durable.remove(mark)
 
 
 def give_keepers(run: Run, count: int, exits: ExitStack) -> None:

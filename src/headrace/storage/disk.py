@@ -30,6 +30,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from headrace.core import durable
 from headrace.core.bounded_files import read_whole
 from headrace.core.columns import Bytes, checksum
 from headrace.core.messages import DiskSpace
@@ -147,7 +148,7 @@ class FileDisk:
             _unlink(litter)
         # A keeper that was killed between a rename and its sync left a file that is not durable yet.
         for made in (*(directory / kind for kind in KINDS), directory, directory / ".."):
-            _sync_directory(made)
+            durable.sync_folder(made)
         descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         weakref.finalize(self, os.close, descriptor).atexit = False  # threads may outlast the loop
         self._directory = Path(f"/proc/self/fd/{descriptor}")
@@ -380,8 +381,7 @@ class FileWriter:
         os.fsync(self._stream)
         self._stream.close()
         self._damaged.set_aside(self._path)
-        self._temporary.replace(self._path)
-        _sync_directory(self._path.parent)
+        durable.rename(self._temporary, self._path, is_synced=True)
         self._gauge.measure()
 
     def _discard(self) -> None:
@@ -437,7 +437,7 @@ def _store(path: Path, file: FileRef, data: Bytes, damaged: DamagedFiles, on_err
 def _remake_directory(directory: Path) -> None:
     with contextlib.suppress(OSError):  # it is there, unless somebody has deleted it under a running keeper
         directory.mkdir()
-        _sync_directory(directory.parent)
+        durable.sync_folder(directory.parent)
 
 
 def _load(path: Path, file: FileRef) -> Bytes | None:
@@ -489,8 +489,7 @@ def replace_durably(path: Path, content: memoryview, on_error: OnError = lambda 
                 file.write(content[start : start + CHUNK_BYTES])
                 file.flush()
             os.fsync(file)
-        temporary.replace(path)
-        _sync_directory(path.parent)
+        durable.rename(temporary, path, is_synced=True)
     except OSError as error:
         log.error("Cannot write %s: %s", os.path.realpath(path), error.strerror)
         _unlink(temporary)
@@ -504,14 +503,6 @@ def _sync_politely(stream: BinaryIO) -> None:
     began = time.monotonic()
     os.fdatasync(stream)
     time.sleep(min((time.monotonic() - began) / 4, 0.05))
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _unlink(path: Path) -> None:

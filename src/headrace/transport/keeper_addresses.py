@@ -9,8 +9,6 @@ would have sent anyway. A process that hears news writes it beside run.toml, for
 its neighbours.
 """
 
-import os
-import tempfile
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -19,6 +17,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core import durable
 from headrace.core.messages import (
     Answer,
     Assignment,
@@ -115,7 +114,7 @@ class KeeperAddresses:
             return True
         note = ReplacedNote(self._run, sorted(noted | self._known))
         try:
-            _replace(directory / REPLACED_FILE, msgspec.json.encode(note))
+            durable.write(directory / REPLACED_FILE, msgspec.json.encode(note))
         except OSError:
             return False
         return True
@@ -160,20 +159,3 @@ def with_keepers(run: AnyRun, keepers: tuple[str, ...]) -> AnyRun:
         return run
     settings = msgspec.structs.replace(run.config.run, keepers=keepers)
     return replace(run, config=msgspec.structs.replace(run.config, run=settings))
-
-
-def _replace(path: Path, content: bytes) -> None:
-    descriptor, draft = tempfile.mkstemp(prefix=f"{path.name}.", dir=path.parent)
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file)
-        os.replace(draft, path)
-    finally:
-        Path(draft).unlink(missing_ok=True)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)

@@ -14,6 +14,7 @@ import stat
 from collections.abc import Iterator
 from pathlib import Path
 
+from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import tolerating
 
@@ -45,8 +46,9 @@ def make_private(directory: Path) -> None:
     try:
         for parent in reversed(directory.parents):
             if not parent.exists():  # whoever may write there could put another directory in this one's place
-                parent.mkdir(mode=0o755, exist_ok=True)
-        directory.mkdir(mode=0o700, exist_ok=True)
+                durable.make_folder(parent, 0o755)
+        if not directory.is_dir():
+            durable.make_folder(directory, 0o700)
         check_parents(directory)  # somebody may have been quicker
         if (facts := directory.stat()).st_uid != os.geteuid():
             raise _anothers(directory)
