@@ -17,7 +17,8 @@ pytestmark = pytest.mark.long
 
 
 def look(run, directory):
-    run.site.client._process.dial(f"{run.leader}:7400", Receiver()).send(Ask(metrics_history=True))
+    question = Ask(metrics_history=True, check_keepers=True)
+    run.site.client._process.dial(f"{run.leader}:7400", Receiver()).send(question)
     answer = run.next(Answer, lambda answer: answer.metrics_history).message
     history = MetricsHistory.unpack(answer.metrics_history)
     return compose(
@@ -78,6 +79,40 @@ def test_a_pause_of_two_seconds_is_none(tmp_path):
         run.pause(KEEPERS[(run.pointer.keeper + 1) % 3])
         run.wait(2)
         assert not complaints(look(run, tmp_path))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_keeper_that_was_lost_a_moment_ago_is_not_ok_and_its_copy_does_not_count(tmp_path, fault):
+    with story(homes=(0,), checkpoint_every_s=100.0) as run:
+        run.wait(2)
+        seen = look(run, tmp_path)
+        assert [each["state"] for each in seen["keepers"]] == ["ok"] * 3 and seen["copies"]["kept"] == 3
+        getattr(run, fault)(KEEPERS[index := (run.pointer.keeper + 1) % 3])
+        seen = look(run, tmp_path)
+        assert [each["state"] == "ok" for each in seen["keepers"]] == [n != index for n in range(3)]
+        assert seen["keepers"][index]["state"] == "unknown" and seen["copies"]["kept"] == 2
+
+
+def test_a_keeper_whose_etcd_does_not_answer_is_never_ok(tmp_path):
+    with story(homes=(0,), checkpoint_every_s=1.0) as run:
+        index = (run.pointer.keeper + 1) % 3
+        with patch.object(
+            run.site.posts[KEEPERS[index]].program._check, "_read_own", lambda done: done(False)
+        ):
+            assert look(run, tmp_path)["keepers"][index]["state"] == "unknown"
+            run.wait(5)
+            assert look(run, tmp_path)["keepers"][index]["state"] == "etcd_down"
+        run.wait(2)
+        assert look(run, tmp_path)["keepers"][index]["state"] == "ok"
+
+
+def test_a_keeper_that_lacks_an_old_segment_is_never_ok(tmp_path):
+    with story(homes=(0,), checkpoint_every_s=1.0) as run:
+        run.wait(2)
+        index = (run.pointer.keeper + 1) % 3
+        ledger = run.site.posts[KEEPERS[index]].program._ledger
+        ledger._good.discard(run.pointer.segment.number - 2)
+        assert look(run, tmp_path)["keepers"][index]["state"] != "ok"
 
 
 def test_a_keeper_that_notes_nothing_is_behind(tmp_path):

@@ -59,7 +59,7 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 
 def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
     for timeout_s in STATUS_TRIES_S:
-        replies = ask_own(run, Ask(), timeout_s)
+        replies = ask_own(run, Ask(check_keepers=True), timeout_s)
         if not replies.silent or replies.error or replies.waiting:
             break
     if replies.answer:

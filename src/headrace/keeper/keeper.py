@@ -37,6 +37,7 @@ from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
 from headrace.keeper.room import RoomMaker
+from headrace.keeper.self_check import ReadOwnMember, SelfCheck
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.election import (
     SEARCHING_S,
@@ -98,6 +99,7 @@ class Keeper(Receiver):
         send_view: Callable[[Link, KeeperView], None] = lambda link, _: link.close(),
         is_replacement: bool = False,
         noted_orders: Callable[[], list[Forgetting]] = list,
+        read_own_member: ReadOwnMember = lambda done: done(True),
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -120,6 +122,7 @@ class Keeper(Receiver):
         self._room = RoomMaker(disk, self._peers)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._disk, self._place, self._store_votes = disk, place or DiskPlace(), store_votes
+        self._check = SelfCheck(self._peers, read_own_member, self._holds, self._ledger.check_new_segments)
         self._peers.own_copy = self._describe_copy
         self._election = Election(
             self._peers.machine,
@@ -234,6 +237,7 @@ class Keeper(Receiver):
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
         self._room.tick(self._history.ruined)
+        self._check.tick()
         if self.is_catching_up and self._peers.machine.has_caught_up:
             self._catch_up()
         leader = self.leader
@@ -259,11 +263,20 @@ class Keeper(Receiver):
             trouble = "disk_full"
         elif self.is_catching_up:
             trouble = "catching_up"
-        elif not self._store_votes():
+        elif not (self._store_votes() and self._check.etcd_answers):
             trouble = "etcd_down"
         newest = sorted(self._disk.checkpoints(), key=lambda file: file.number)[-CHECKPOINTS_TOLD:]
         digests = tuple(file.digest for file in newest if not self._repair.found_bad(file))
-        return KeeperCopy(self._place, digests, trouble)
+        return KeeperCopy(self._place, digests, trouble, self._check.passed)
+
+    def _holds(self, goal: CommitPointer) -> bool:
+        """Whether this keeper has all that the commit pointer names, or what has replaced that."""
+        noted = self._peers.noted.segment
+        is_noted = not goal.segment or (noted is not None and noted.number >= goal.segment.number)
+        on_disk = (file for file in self._disk.checkpoints() if not self._repair.found_bad(file))
+        has_commit = not goal.commit or goal.commit.file in on_disk or self._repair.has_reached(goal)
+        has_earlier = self._ledger.has_reached(goal) and self._history.has_all_that_is_left
+        return is_noted and has_commit and has_earlier and self._store.own_is_sound
 
     def _is_whole(self) -> bool:
         """Only a closed run's copy can be. It is checked afresh, since nobody will check it again."""

@@ -71,7 +71,8 @@ from headrace.protocol.log.commit_log_events import (
     VersionLanded,
 )
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
-from headrace.protocol.log.keeper_health import KeeperHealth
+from headrace.protocol.log.keeper_health import EVIDENCE_WITHIN_S, KeeperHealth
+from headrace.protocol.log.peers import EvidenceWanted
 from headrace.protocol.log.swap import Contents
 from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
 from headrace.protocol.recovery.checkpoint_schedule import CheckpointSchedule
@@ -359,7 +360,22 @@ class Leader:
                 self.writer.step(KeepCheckpoint(message.keep_checkpoint))
             # A keeper that has been replaced without knowing it must not answer from the past.
             with_history = isinstance(message, Ask) and message.metrics_history
-            self.writer.submit(Confirm(), partial(self._answer, link, with_history))
+            checks = isinstance(message, Ask) and message.check_keepers
+            self.writer.submit(Confirm(), partial(self._on_confirmed, link, with_history, checks))
+
+    def _on_confirmed(self, link: Link, history: bool, checks_keepers: bool) -> None:
+        question = self.commit_log.pointer.serial
+        give_up_at = self._host.now() + EVIDENCE_WITHIN_S * checks_keepers
+        if checks_keepers:
+            self._peers.step(EvidenceWanted(question))
+        self._await_evidence(link, history, question, give_up_at)
+
+    def _await_evidence(self, link: Link, history: bool, question: int, give_up_at: float) -> None:
+        may_wait = self._host.now() < give_up_at
+        if may_wait and self._keepers.awaits_evidence(question, self._survey_keepers(), self._peers.clock()):
+            self._host.after(TICK_S / 4, partial(self._await_evidence, link, history, question, give_up_at))
+        else:
+            self._answer(link, history, question)
 
     def _on_statuses(self, report: GroupReport) -> None:
         for holding in report.holdings:
@@ -495,11 +511,8 @@ class Leader:
     def _survey_keepers(self) -> Commit | None:
         """Returns the latest commit that anybody can see."""
         assert self.commit_log.published is not None
-        pointer = self.commit_log.published.pointer
-        self._keepers.survey(
-            self._peers.heartbeats(), pointer.commit, pointer.segment.number if pointer.segment else 0
-        )
-        return pointer.commit
+        self._keepers.survey(self._peers.heartbeats())
+        return self.commit_log.published.pointer.commit
 
     def _has_checked_last_commit(self) -> bool:
         """One more look before the close, while trainers can still save a lost checkpoint again."""
@@ -650,7 +663,7 @@ class Leader:
                 checkpoints.restores.replays.offered,
             )
 
-    def _answer(self, link: Link, history: bool) -> None:
+    def _answer(self, link: Link, history: bool, question: int) -> None:
         published = self.commit_log.published
         assert published is not None
         status = describe(
@@ -659,9 +672,12 @@ class Leader:
         error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
         status |= members_in_answer(self._config.simulation, self.commit_log.log_state.attendance.ranks)
         commit, now = self._survey_keepers(), self._peers.clock()
+        is_checked = self._peers.machine.question >= question
         status |= {
-            "keepers": self._keepers.describe(commit, now),
-            "copies": count_copies(self._keepers.copies(commit, now), status["committed"]),
+            "keepers": self._keepers.describe(question, commit, now),
+            "copies": count_copies(
+                self._keepers.copies(commit, now, question * is_checked), status["committed"]
+            ),
             "etcd_leader": self._store.leader,
             "error": error or None,
             "awaited_nodes": self._checkpoints.absences.unreached_names,

@@ -105,7 +105,7 @@ class PeerLinks(Receiver):
         for effect in self.machine.step(event, self.clock()):
             match effect:
                 case SendHeartbeats():
-                    self._send_heartbeats()
+                    self.send_heartbeats()
                 case WriteNote(pointer):
                     self._disk.note(pointer, partial(self._on_written, pointer, self._host.now()))
                 case PointerCopied():
@@ -118,9 +118,9 @@ class PeerLinks(Receiver):
         leader's handshakes with its relays, and timers wait for them all. The standbys would take over.
         """
         if self._host.now() - self._sent_at > OVERDUE_S:
-            self._send_heartbeats()
+            self.send_heartbeats()
 
-    def _send_heartbeats(self) -> None:
+    def send_heartbeats(self) -> None:
         self._sent_at = self._host.now()
         heartbeat = self.machine.heartbeat(self._sent_at, self._worked_s(), self.own_copy())
         if heartbeat.copy.trouble == "catching_up":  # so that no commit counts on this disk's note yet

@@ -15,6 +15,7 @@ from pathlib import Path
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.client.patience import LOOK_EVERY_S, RunPatience
+from headrace.core import durable
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.config import check_keeper_hosts
@@ -108,7 +109,7 @@ def run_keeper(
         record_identity(own, index)  # a keeper whose disk is full must still start
         note_home(own.home)
         with suppress(OSError):
-            unused_mark(own, index).unlink()
+            durable.remove(unused_mark(own, index))
         settle(own, index)
         if (draw := run.config.training.held_out_draw) != "digits":
             log.warning(OWN_DRAW, draw)
@@ -157,6 +158,7 @@ def _serve(
         closed_here=closed_here(run),
         place=place_of(own.home),
         store_votes=lambda: member.votes,
+        read_own_member=store.read_own,
         send_view=registrar.answer,
         is_replacement=keeper_addresses(run).was_replaced(index)
         and not has_voted(own, index, registrar.address),

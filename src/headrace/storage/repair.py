@@ -205,12 +205,7 @@ class LedgerRepair:
     def _tick(self) -> None:
         self._host.after(LEDGER_TICK_S, self._tick)
         pointer = self._peers.pointer
-        if not self._walking:
-            if pointer.segment and pointer.segment not in self._to_check:
-                # The new end of the chain leads to every segment that was waiting just behind it.
-                self._to_check = [file for file in self._to_check if file.number + 1 in self._good]
-                self._to_check.append(pointer.segment)
-            self._walk()
+        self.check_new_segments()
         self._fetch()
         self._sweep()
         if self._archive or not pointer.archive:
@@ -218,6 +213,15 @@ class LedgerRepair:
         if self._last_look and not self._last_look.has_read_all and self._lacks_nothing():
             self._last_look.tick(pointer, self._files)
         self._save_mark()
+
+    def check_new_segments(self) -> None:
+        latest = self._peers.pointer.segment
+        if self._started and not self._walking:
+            if latest and latest not in self._to_check:
+                # The new end of the chain leads to every segment that was waiting just behind it.
+                self._to_check = [file for file in self._to_check if file.number + 1 in self._good]
+                self._to_check.append(latest)
+            self._walk()
 
     def _walk(self) -> None:
         first = self._peers.pointer.first_segment

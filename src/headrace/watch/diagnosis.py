@@ -350,7 +350,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     current, status = run.current, run.status
     since = 0.0 if run.finished else current.time - RECENT_S
     for keeper in () if run.finished else status.get("keepers", ()):
-        if keeper["state"] != "ok":
+        if keeper["state"] in KEEPER_TROUBLES:
             trouble, advice = KEEPER_TROUBLES[keeper["state"]]
             name, advice = f"keeper {keeper['index']}", advice.format(index=keeper["index"])
             evidence = f"it {trouble}, and {describe_copies(status)}"

@@ -91,7 +91,7 @@ class Watcher:
 
     def look_live(self) -> Overview | None:
         """The overview, but only if a keeper answers."""
-        seen = self._take_answer(ask_own(self.run, Ask(metrics_history=True), REPLY_S))
+        seen = self._take_answer(ask_own(self.run, Ask(metrics_history=True, check_keepers=True), REPLY_S))
         return seen and self._with_others(seen)
 
     def glance(self) -> Overview:
@@ -128,7 +128,9 @@ class Watcher:
         first = not self._last
         deadline = time.monotonic() + (ELECTION_S if first else 0.0)
         while True:
-            replies = ask_own(self.run, Ask(metrics_history=True), ASK_S if first else REPLY_S)
+            replies = ask_own(
+                self.run, Ask(metrics_history=True, check_keepers=True), ASK_S if first else REPLY_S
+            )
             if not replies.alive and self._reopen():
                 continue
             settled = replies.answer.metrics_history if replies.answer else not replies.alive or replies.error

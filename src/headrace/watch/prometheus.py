@@ -65,7 +65,7 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     meaning = "The latest commit's copies: all, those shown to be independent, and those that may be."
     yield _gauges("commit_copies", meaning, "count", seen.get("copies") or {})
     if keepers := [each["state"] for each in seen.get("keepers", ())]:
-        by_state = {state: keepers.count(state) for state in ("ok", *KEEPER_TROUBLES)}
+        by_state = {state: keepers.count(state) for state in ("ok", "unknown", *KEEPER_TROUBLES)}
         yield _gauges("keepers", "Keepers, by state.", "state", by_state)
     losses = {"training": seen["loss"], "held_out": seen.get("held_out_loss")}
     yield _gauges("loss", "The latest loss.", "set", {k: v for k, v in losses.items() if v is not None})

@@ -54,6 +54,7 @@ class KeeperCopy(Struct, array_like=True, frozen=True):
     place: DiskPlace = DiskPlace()
     checkpoints: tuple[int, ...] = ()  # the digests of the latest few on its disk
     trouble: KeeperTrouble = ""
+    passed: Natural = 0  # see keeper/self_check.py
 
 
 class Heartbeat(Message):
@@ -75,6 +76,7 @@ class Heartbeat(Message):
     copy: KeeperCopy = KeeperCopy()
     delay_s: Seconds = 0.0  # the longest that the network has lately held heartbeats to it, if it often does
     is_needed: bool = False  # the run has closed, and it serves or awaits one who lacks the last checkpoint
+    question: Natural = 0  # the serial of the latest swap for which a leader wants the keepers checked
 
 
 class Knock(Message):
@@ -147,6 +149,7 @@ class Ask(Message):
     call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
     gone_nodes: tuple[Name, ...] = ()  # by name: silent ones that are gone for good, so not to be waited for
     forget: tuple[Forgetting, ...] = ()
+    check_keepers: bool = False  # the answer waits a moment for them. Without that, none is called `ok`.
 
 
 class Stop(Message):

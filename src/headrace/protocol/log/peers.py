@@ -87,6 +87,13 @@ class RoomMeasured:
 
 
 @dataclass(slots=True)
+class EvidenceWanted:
+    """The leader asks every keeper for a check that begins with this serial, or a later one."""
+
+    question: int
+
+
+@dataclass(slots=True)
 class CopiesWanted:
     """The leader waits until enough keepers' disks lead to this commit pointer's segment."""
 
@@ -107,7 +114,7 @@ class NoteWritten:
 
 PeersEvent = (
     PeersTicked | HeartbeatHeard | Learn | Testified | Advertise | CopiesWanted | CountCopies | NoteWritten
-    | RoomMeasured | HungUp
+    | RoomMeasured | HungUp | EvidenceWanted
 )  # fmt: skip
 
 
@@ -181,6 +188,7 @@ class Peers:
         self.leaders_serial = 0  # of the commit pointer in that heartbeat
         self.leader_is_deaf = False
         self.hung_up: set[int] = set()  # the keepers that have, since their last heartbeat
+        self.question = 0  # the latest of any leader: see `EvidenceWanted`
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
         self._habitual_s = 0.0  # as our heartbeats tell it
@@ -310,6 +318,7 @@ class Peers:
             copy or KeeperCopy(),
             self._habitual_s,
             own.is_needed,
+            self.question,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
@@ -336,6 +345,9 @@ class Peers:
             case RoomMeasured(room):
                 self._room = room
                 return []
+            case EvidenceWanted(question):
+                self.question = question
+                return [SendHeartbeats()]
             case CopiesWanted(pointer):
                 self._awaited = _last_segment(pointer)
                 return [SendHeartbeats()]
@@ -372,7 +384,7 @@ class Peers:
             if self.leader_heard_at > float("-inf"):
                 self.longest_gap_s = max(0.99 * self.longest_gap_s, now - self.leader_heard_at)
             self.leader_heard_at, self.leader_is_deaf = now, heartbeat.deaf
-            self.leaders_serial = heartbeat.pointer.serial
+            self.leaders_serial, self.question = heartbeat.pointer.serial, heartbeat.question
         return effects
 
     def _shows_a_new_swap(self, heartbeat: Heartbeat) -> bool:
