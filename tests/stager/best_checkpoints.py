@@ -96,7 +96,7 @@ class Leader:
     def enter(self, score):
         self.history.note_score(score)
         if score.comparison:
-            self.grades.enter(score.version, score.comparison)
+            self.grades.enter(score)
             self.history.note_grade(self.grades.of(score.version))
 
     @property
@@ -105,16 +105,19 @@ class Leader:
         return CommitPointer(commit=kept[-1].commit, history=kept)
 
 
-def regrets(stream, training, seed, trainers=1, size=32, gap=32):
+def regrets(stream, training, seed, trainers=1, size=32, gap=32, job=CHECKPOINTS):
     """How many times the best one's true loss the chosen one has: by the comparisons, and by the losses.
 
-    `gap` is the number of evaluations from one checkpoint to the next.
+    `gap` is the number of evaluations from one checkpoint to the next, and `job` that of the checkpoints from
+    one resume to the next.
     """
     losses, random, leader = losses_of(stream, training, seed), Random(seed), Leader()
     stagers, places = [Stager(random) for _ in range(trainers)], {step: at for at, step in enumerate(STEPS)}
     for number in range(CHECKPOINTS):
         leader.commit(version := gap * EVERY * (number + 1))
         for at, stager in enumerate(stagers):
+            if number % job == 0:
+                stager.buffer._panels._panels.clear()
             for step in STEPS[number * STEPS_EACH :][:STEPS_EACH]:
                 stager.take(step, at * ROWS // trainers, (at + 1) * ROWS // trainers)
             for passed in range(version - (gap - 1) * EVERY, version, EVERY):

@@ -1,4 +1,4 @@
-"""Checkpoints are compared on the same held-out samples, and not at all where there are none."""
+"""Checkpoints are compared on the same held-out samples, and on one scale where there are none."""
 
 import math
 from random import Random
@@ -7,10 +7,9 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.settings.memory_budget import SAMPLE_OVERHEAD, Models, divide_trainer_node
-from headrace.core.stored.checkpoints import choose, describe_checkpoints
+from headrace.core.stored.checkpoints import choose, describe_checkpoints, in_order_of_going
 from headrace.core.stored.eras import Portion, gathered, united
 from headrace.protocol.log.grades import Grades
 from tests.stager.best_checkpoints import EVERY, STEPS, STREAMS, TRAININGS, Leader, Stager, regrets
@@ -60,16 +59,54 @@ def test_a_series_outlives_stagers_that_are_replaced_in_turn_or_miss_a_checkpoin
     assert best(leader) == 4
 
 
-def test_checkpoints_with_no_samples_in_common_are_not_ranked_unless_the_user_says_how():
-    play(leader := Leader(), [Stager(Random(0))], [3, 1, 2])
-    play(leader, [Stager(Random(1))], [0.9, 0.8, 0.85], first=4)
-    with pytest.raises(
-        HeadraceError, match=r'version 40, with .* 16 samples .*version 100, .*best_by = "loss"'
-    ):
-        best(leader)
+def play_jobs(*jobs, hardness=lambda step, row: 100 + step + row):
+    """Each has a new stager, and so no sample in common with the one before."""
+    leader, first = Leader(), 1
+    for seed, factors in enumerate(jobs):
+        play(leader, [Stager(Random(seed))], factors, first, hardness)
+        first += len(factors)
+    return leader
+
+
+@pytest.mark.parametrize(
+    ("jobs", "number"),
+    [
+        ([[3, 1, 2], [2, 1.5, 1.2]], 2),
+        ([[3, 1, 2], [2, 0.8, 0.85]], 5),
+        ([[3, 2, 1], [1e6, 1e5, 2e5]], 3),  # it diverged just at the resume
+        ([[3, 1, 1e6], [1.1, 0.5, 0.6]], 5),  # it went back
+        ([[3, 1, 2], [1e3, 2e3], [3e3, 1e3], [4e3, 9e3]], 2),
+    ],
+)
+def test_checkpoints_with_no_samples_in_common_are_on_one_scale(jobs, number):
+    leader = play_jobs(*jobs)
+    assert best(leader) == number
     rows = describe_checkpoints(leader.pointer)
-    assert not any(row["best"] for row in rows)
+    assert [row["version"] for row in rows if row["best"]] == [EVERY * number]
     assert EVERY * best(leader, "loss") == min(rows, key=lambda row: row["held_out_loss"])["version"]
+
+
+def test_the_first_jobs_best_outlasts_any_number_of_worse_jobs():
+    leader = play_jobs([3, 1, 2], *[[1e3, 2e3, 3e3]] * 8)
+    assert best(leader) == 2 and [*in_order_of_going(leader.pointer.history)][-1].version == 2 * EVERY
+
+
+def test_forgetting_spoilt_samples_is_not_taken_for_learning():
+    leader = Leader()
+    play(leader, [Stager(Random(0))], [2, 1], hardness=lambda *_: 1e-6)
+    play(leader, [stager := Stager(Random(1))], [1], 3, lambda *_: 1e-6)
+    play(leader, [stager], [1, 1, 1], 4, lambda step, _: 1e-6 if step < STEPS[16] else 1.0)
+    play(leader, [Stager(Random(2))], [1, 3, 5], 7, lambda *_: 1e-6)
+    grades = [each.grade.loss for each in leader.pointer.history]
+    assert grades[-3:] == pytest.approx([1e-6, 3e-6, 5e-6])
+
+
+def test_across_a_seam_the_lowest_held_out_loss_is_kept_as_well():
+    history = play_jobs(
+        [1, 0.9], [0.9, 0.8, 0.7, 1, 1, 1], hardness=lambda step, _: 30 + step
+    ).pointer.history
+    assert min(history, key=lambda each: each.score.loss).version == 2 * EVERY
+    assert [each.version // EVERY for each in in_order_of_going(history)][-3:] == [2, 4, 5]
 
 
 @pytest.mark.parametrize("stream", STREAMS)

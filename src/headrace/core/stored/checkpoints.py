@@ -7,13 +7,11 @@ from msgspec.structs import replace
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import has_blown_up
-from headrace.core.stored.eras import describe_steps
-from headrace.core.stored.records import CommitPointer, Grade, KeptCheckpoint
+from headrace.core.stored.records import CommitPointer, KeptCheckpoint
 
 ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
 BEFORE_A_COMMIT = " before it is committed"  # ends what `status` waits for, if training goes on meanwhile
 LOSS = "loss"  # as `best_by`: the lowest held-out loss that was reported, whatever its samples
-EARLIER_RELEASE = -1  # in place of a series
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 
 
@@ -24,54 +22,45 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
-def _grade(kept: KeptCheckpoint) -> Grade | None:
-    """Releases up to format 7 made no comparisons, so their checkpoints keep the order that they had."""
-    if kept.score and kept.score.missing is None:
-        return Grade(kept.score.version, EARLIER_RELEASE, kept.score.loss)
-    return kept.grade
-
-
-def _merit(kept: KeptCheckpoint, best_by: str) -> tuple[int, float] | None:
-    """A series within which it can be compared, and a value that is better if it is lower."""
+def _merit(kept: KeptCheckpoint, best_by: str) -> float | None:
+    """Lower is better. Releases up to format 7 made no comparisons, so theirs go by their loss."""
     name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
     if name in kept.scores:
-        return 0, sign * kept.scores[name].value
-    if name == LOSS and kept.score:
-        return 0, sign * kept.score.loss
-    grade = _grade(kept)
-    return (grade.series, grade.loss) if grade and kept.score and not name else None
-
-
-def _by_series(history: Sequence[KeptCheckpoint], best_by: str | None) -> list[list[KeptCheckpoint]]:
-    """The latest series first, and the best first in each. See `best_first`."""
-    if best_by is None:
-        best_by = history[-1].best_by if history else ""
-    rows: dict[int, list[tuple[bool, float, int, KeptCheckpoint]]] = {}
-    for each in history:
-        is_sound = not (each.commit.untrained or each.is_damaged or is_undone(each, history))
-        if is_sound and (merit := _merit(each, best_by)) and not has_blown_up(merit[1]):
-            rows.setdefault(merit[0], []).append((each.blew_up_at is not None, merit[1], -each.version, each))
-    return [[row[3] for row in sorted(rows[series])] for series in sorted(rows, reverse=True)]
+        return sign * kept.scores[name].value
+    if kept.score and (name == LOSS or (not name and kept.score.missing is None)):
+        return sign * kept.score.loss
+    return kept.grade.loss if kept.grade and kept.score and not name else None
 
 
 def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) -> list[KeptCheckpoint]:
-    """By the leader's `best_by`, unless one is given. The later of two that are equal comes first.
+    """The one ranking, by the leader's `best_by` unless one is given. Of two equals, the later comes first.
 
     Any that is unscored, untrained, undone or damaged is left out, and so is one whose score blew up. One
     whose held-out loss blew up only for some trainers comes last, since a bad sample can do that to them all.
-    Series cannot be compared with each other, so the best of each comes before any second best.
     """
-    ranked = [(place, each) for series in _by_series(history, best_by) for place, each in enumerate(series)]
-    return [each for _, each in sorted(ranked, key=lambda row: row[0])]
+    if best_by is None:
+        best_by = history[-1].best_by if history else ""
+    rows: list[tuple[bool, float, int, KeptCheckpoint]] = []
+    for each in history:
+        is_sound = not (each.commit.untrained or each.is_damaged or is_undone(each, history))
+        if is_sound and (merit := _merit(each, best_by)) is not None and not has_blown_up(merit):
+            rows.append((each.blew_up_at is not None, merit, -each.version, each))
+    return [row[3] for row in sorted(rows)]
 
 
 def _best_few(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
     """If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best.
 
+    Grades that are not all of one series rest on an estimate, so the lowest held-out loss then stays too.
     One that seems damaged keeps its place, since a read may fail only for a while, or a copy come back.
     """
     sound = [replace(each, is_damaged=False) for each in history]
-    return [history[sound.index(each)] for each in (best_first(sound) or best_first(sound, ""))[:BEST_FEW]]
+    named = best_first(sound) if history and history[-1].best_by else []
+    ranked = named or best_first(sound, "")
+    few = ranked[:BEST_FEW]
+    if not named and len({each.grade and each.grade.series for each in ranked}) > 1:
+        few += [each for each in best_first(sound, LOSS)[:1] if each not in few]
+    return [history[sound.index(each)] for each in few]
 
 
 def is_for_going_back(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:
@@ -91,8 +80,8 @@ def in_order_of_going(history: Sequence[KeptCheckpoint]) -> Iterator[KeptCheckpo
     def worth(place: int) -> tuple[float, ...]:
         each, age = left[place], left[-1].number - left[place].number
         gap_without = left[place + 1].number - (left[place - 1].number if place else 0)
-        merit = BEST_FEW - best.index(each) if each in best else 0
-        need = each.held_for == "retrain", merit == BEST_FEW, each in last_to_go, bool(each.held_for)
+        merit = len(best) - best.index(each) if each in best else 0
+        need = each.held_for == "retrain", each in best[:1], each in last_to_go, bool(each.held_for)
         was_abandoned = each.version in left[-1].commit.retraining.abandoned
         return *need, merit, was_abandoned, age < LATEST_FEW, gap_without / age
 
@@ -110,14 +99,8 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
         raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
     versions = ", ".join(str(each.version) for each in history)
     if which == "best":
-        if len(winners := [series[0] for series in _by_series(history, best_by)]) == 1:
-            return winners[0]
-        if winners:
-            raise HeadraceError(
-                "The checkpoints were not all scored on the same samples, as after a resume. The best of "
-                f"those that were: {'; '.join(map(_describe_score, reversed(winners)))}. Name a version, or "
-                f'set best_by = "{LOSS}" under [training] in run.toml to take the lowest loss all the same.'
-            )
+        if ranked := best_first(history, best_by):
+            return ranked[0]
         if best_by:
             raise HeadraceError(
                 f"No checkpoint has the score {best_by.removeprefix('-')!r}, which training.best_by names: "
@@ -136,12 +119,6 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
     raise HeadraceError(f"The run keeps no checkpoint of version {which}: choose one of {versions}.")
 
 
-def _describe_score(kept: KeptCheckpoint) -> str:
-    assert kept.score is not None
-    text = f"version {kept.version}, with {kept.score.loss:.4g} on {kept.score.samples:,} samples"
-    return f"{text} from steps {describe_steps(steps)}" if (steps := kept.score.steps) else text
-
-
 def is_latest_unscored(pointer: CommitPointer | None, best_by: str) -> bool:
     return _merit(kept_by(pointer)[-1], best_by) is None
 
@@ -149,7 +126,7 @@ def is_latest_unscored(pointer: CommitPointer | None, best_by: str) -> bool:
 def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = None) -> list[dict[str, Any]]:
     """As `headrace.status` has them."""
     history = kept_by(pointer)
-    winners = [series[0] for series in _by_series(history, best_by)]
+    winners = best_first(history, best_by)[:1]
     return [
         {
             "version": each.version,

@@ -128,7 +128,7 @@ class Comparison(Struct, frozen=True, array_like=True):
 
 
 class Grade(Struct, frozen=True, array_like=True):
-    """A version's held-out loss, restated so that it can be compared with the others of its series."""
+    """A version's held-out loss, restated so that it can be compared with the others of its run."""
 
     version: int
     series: int  # the version that began it

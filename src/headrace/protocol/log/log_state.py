@@ -516,8 +516,7 @@ class LogState(Struct):
         self.scored_at[score.trainer] = max(score.version, self.scored_at.pop(score.trainer, -1))
         if len(self.scored_at) > MAX_TRAINERS_REMEMBERED:
             del self.scored_at[next(iter(self.scored_at))]
-        if score.comparison:
-            self.grades.enter(score.version, score.comparison)
+        self.grades.enter(score)
         if score.version in self.undone or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)
