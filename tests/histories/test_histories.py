@@ -124,7 +124,12 @@ def test_a_copy_in_the_originals_place_leaves_its_files(launch, tmp_path):
 def test_nothing_outside_the_directory_goes_but_by_a_prune_that_spares_each_copy(
     launch, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(prune, "_saves_of", lambda run: read_record(run.directory)[0].past.saves)
+    def record_of(run, folder):
+        saves = read_record(run.directory)[0].past.saves
+        return prune._Record(folder, saves, may_be_open=run.directory.name in open_runs)
+
+    open_runs = set()
+    monkeypatch.setattr(prune, "_record_of", record_of)
     change(SimpleNamespace(directory=tmp_path / "run"), carry_over_dir="../scratch")
     for step in 0, 1:
         train(launch(), [step])
@@ -135,7 +140,10 @@ def test_nothing_outside_the_directory_goes_but_by_a_prune_that_spares_each_copy
     assert len(files) == 4 and saved_steps(tmp_path / "original") == {0, 1}
     clone, original = (Run.open(tmp_path / name) for name in ("run", "original"))
     assert set(prune.spare_files([clone])) == set(files[:3])
-    assert prune.spare_files([clone, original]) == prune.spare_files([original]) == files[:1]
+    assert set(prune.spare_files([clone, original])) == {files[0], files[2]}
+    assert prune.spare_files([original]) == files[:1]
+    open_runs.add("original")  # it may be writing any of the later ones
+    assert prune.spare_files([clone, original]) == files[:1]
 
 
 def test_a_run_that_has_moved_still_deletes_its_own_files(launch, tmp_path):

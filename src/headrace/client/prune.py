@@ -6,6 +6,7 @@ nothing tells a run from the clone of its machine. So the user names every copy 
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
@@ -16,29 +17,45 @@ from headrace.storage.sample_files import FileName, Folder, names_in
 from headrace.transport.keepers import Replies
 
 
+class _Record(NamedTuple):
+    """What one directory says of its saves."""
+
+    folder: Path
+    saves: list[SampleSave]
+    may_be_open: bool
+
+
 def spare_files(runs: Sequence[Run]) -> list[Path]:
     """Those in these runs' folders that none of them needs."""
-    saves = [_saves_of(run) for run in runs]
     if any(run.config.run.id != runs[0].config.run.id for run in runs):
         raise HeadraceError("These directories are of different runs: give only one run, and its copies.")
-    return [
-        folder / str(name)
-        for folder in sorted({Folder(run).path.resolve() for run in runs})
-        for name in names_in(folder)
-        if not any(_is_needed(name, own) for own in saves)
-    ]
+    # The files first: a run that is then found closed has all of its own among them on record.
+    folders = [Folder(run).path.resolve() for run in runs]
+    files = [(folder, name) for folder in sorted(set(folders)) for name in names_in(folder)]
+    records = list(map(_record_of, runs, folders))
+    return [folder / str(name) for folder, name in files if not _is_needed(folder, name, records)]
 
 
-def _saves_of(run: Run) -> list[SampleSave]:
+def _record_of(run: Run, folder: Path) -> _Record:
     # The keepers that answer for a copy may be the original's, so what its own disks name is always kept.
     source = Source(run, Replies(None, []))
     own = source.follow(read_saves) if source.pointer else []
     if not source.pointer or source.pointer.close is None or source.doubts():
-        return own + Source.with_records(run).follow(read_saves)
-    return own
+        return _Record(folder, own + Source.with_records(run).follow(read_saves), may_be_open=True)
+    return _Record(folder, own, may_be_open=False)
 
 
-def _is_needed(name: FileName, saves: list[SampleSave]) -> bool:
-    """A file of a later job than any on record may be of a close that is under way."""
-    is_later = all(name.job > save.job for save in saves)
-    return is_later or any(name.is_of(save) and name.stager not in save.drawn for save in saves)
+def _is_needed(folder: Path, name: FileName, records: list[_Record]) -> bool:
+    """A file of a later job than an open run has on record may be of a close that is under way.
+
+    One of a later job than any that writes in its folder is of a copy that has gone on unseen.
+    """
+
+    def is_later(record: _Record) -> bool:
+        return all(name.job > save.job for save in record.saves)
+
+    return (
+        any(name.is_of(save) and name.stager not in save.drawn for each in records for save in each.saves)
+        or any(is_later(each) for each in records if each.may_be_open)
+        or all(is_later(each) for each in records if each.folder == folder)
+    )
