@@ -31,7 +31,7 @@ def test_only_what_a_keepers_own_disk_has_had_makes_a_copy_a_backup(tmp_path, fo
 
     pointers[0] = new  # and head.json is still being written
     looks.pop()()
-    assert high_water(run) == new.serial and not is_superseded(old, *marks_in_sight(run))
+    assert high_water(run).serial == new.serial and not is_superseded(old, *marks_in_sight(run))
     pointers[1] = new
     looks.pop()()
     assert is_superseded(old, *marks_in_sight(run)) and not is_superseded(new, *marks_in_sight(run))

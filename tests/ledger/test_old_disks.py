@@ -112,10 +112,10 @@ def test_a_reader_of_one_close_is_never_given_a_later_checkpoint(run):
 def test_the_marks_of_an_earlier_run_at_the_same_path_bind_nobody(run):
     note_high_water(run, 0, closed_on(run).pointer())
     note_begun(run)
-    assert was_founded(run) and high_water(run)
+    assert was_founded(run) and high_water(run).serial
     (run.directory / "run.toml").write_text(f"run.id = {run.config.run.id ^ 1}")
     later = Run.open(run.directory)
-    assert not was_founded(later) and not high_water(later)
+    assert not was_founded(later) and not high_water(later).serial
 
 
 class FirstSettings(msgspec.Struct):

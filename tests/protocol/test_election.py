@@ -5,11 +5,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from headrace.core.messages import Heartbeat, LeaderReach
-from headrace.core.stored.records import CommitPointer
+from headrace.core.stored.records import CommitPointer, FileRef, Phase
 from headrace.protocol.log.election import (
     SILENCE_S,
     Election,
     ElectionPhase,
+    HighWater,
     HolderRefused,
     KeeperTicked,
     Lead,
@@ -53,6 +54,18 @@ def test_it_leads_the_next_term_once_its_swap_is_in_and_until_it_hears_of_a_late
     assert StepDown not in standby.step(TICK)
     standby.peers.step(Learn(CommitPointer(12, 5, 2)), 0.3)
     assert StepDown in standby.step(TICK)
+
+
+@pytest.mark.parametrize(
+    ("phase", "segment", "bids"),
+    [(Phase.CLOSED, 7, True), (Phase.RUNNING, 8, True), (Phase.RUNNING, 7, False), (Phase.CLOSED, 6, False)],
+)
+def test_a_mark_that_was_copied_after_a_closed_runs_etcd_is_no_sign_of_loss(phase, segment, bids):
+    election = Election(Peers(1, 0, CommitPointer()), 1, 0.0, HighWater(serial=50, segment=7))
+    assert ReadStore("") in election.step(TICK, 1.0)
+    found = CommitPointer(40, 3, 0, phase=phase, segment=FileRef("segment", segment, 1, 1))
+    effects = election.step(StoreRead((42, {POINTER_KEY: msgpack.encode(found)})), 1.0)
+    assert (CompareAndSwap in map(type, effects), not election.error) == (bids, bids)
 
 
 def test_it_does_not_lead_if_its_swap_is_refused():

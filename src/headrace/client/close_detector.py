@@ -21,6 +21,7 @@ from headrace.core.messages import Ask, Farewell, Message
 from headrace.core.settings.run import Run
 from headrace.core.stored.records import CommitPointer, FileRef, Phase
 from headrace.ledger.source import pointers_on_disk
+from headrace.storage.identity import high_water
 from headrace.transport.keepers import ask
 
 log = logging.getLogger(__name__)
@@ -55,6 +56,12 @@ def latest_pointer(run: Run) -> CommitPointer | None:
     with contextlib.suppress(HeadraceError):
         return max(pointers_on_disk(run), key=lambda pointer: pointer.serial, default=None)
     return None
+
+
+def is_phase_unknown(run: Run) -> bool:
+    """Whether the run has a ledger here, but no commit pointer that can be read. Only a leader can tell."""
+    segments = (run.keeper_directory(index).glob("segment/*") for index in run.keepers_in_sight())
+    return latest_pointer(run) is None and (any(map(any, segments)) or high_water(run).segment > 0)
 
 
 class FarewellLink(Receiver):
@@ -138,7 +145,7 @@ class CloseDetector:
         once its patience is over, which does not begin to run out while it `is_needed`.
         """
         keepers = self._run.config.run.keepers
-        sees_any = any(os.path.exists(self._run.keeper_directory(n)) for n in range(len(keepers)))
+        sees_any = any(os.path.exists(self._run.keeper_directory(n)) for n in self._run.keepers_in_sight())
         farewell = FarewellLink(host, () if sees_any or was_told else keepers)
         farewell.look(in_touch=True)
         farewell.look(in_touch=False)  # that keeper may not be up yet, and is then asked again

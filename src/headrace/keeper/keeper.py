@@ -40,11 +40,13 @@ from headrace.keeper.room import RoomMaker
 from headrace.keeper.self_check import ReadOwnMember, SelfCheck
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.election import (
+    NOTHING_NOTED,
     SEARCHING_S,
     Election,
     ElectionEvent,
     ExitKeeper,
     FeederRefused,
+    HighWater,
     HolderRefused,
     JoinRefused,
     KeeperTicked,
@@ -90,7 +92,7 @@ class Keeper(Receiver):
         compactor: Compactor | None = None,
         mend_store: Callable[[], None] = lambda: None,
         store_waiting: Callable[[], str] = lambda: "",
-        high_water: int = 0,
+        high_water: HighWater = NOTHING_NOTED,
         by_hand: bool = False,
         worked_s: Callable[[], float] = lambda: 0.0,
         closed_here: tuple[EarlierRun, ...] = (),

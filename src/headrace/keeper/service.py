@@ -296,7 +296,7 @@ def _exit_after_a_missed_close(
     """
 
     def look() -> CommitPointer | None:
-        others = (run.keeper_lock(each) for each in range(len(run.config.run.keepers)) if each != index)
+        others = (run.keeper_lock(each) for each in run.keepers_in_sight() if each != index)
         if not (seen := latest_pointer(run)) or seen.close is None:
             return None
         may_reopen = seen.segment == earlier and (seen.close == resume or waited_s < FIRST_READER_S)
@@ -334,7 +334,7 @@ class HighWaterWriter:
         self._run = replace(run, directory=Path(f"/proc/self/fd/{os.open(run.directory, os.O_RDONLY)}"))
         self._index, self._world, self._pointers = index, world, pointers
         self._last, self._due_at = pointers(), 0.0
-        self._serial = max(high_water(run, [index]), self._last[0].serial)
+        self._serial = max(high_water(run, [index]).serial, self._last[0].serial)
         self._look()
 
     def _look(self) -> None:

@@ -47,14 +47,15 @@ def is_in_doubt(directory: Path) -> bool:
 
 def rolled_back(run: Run) -> set[int]:
     """The keepers whose volume went back to a snapshot, as this machine's temporary files show."""
-    everyone = range(len(run.config.run.keepers))
-    return {n for n in everyone if Custody(run.keeper_directory(n) / "etcd", n).was_rolled_back()}
+    return {
+        n for n in run.keepers_in_sight() if Custody(run.keeper_directory(n) / "etcd", n).was_rolled_back()
+    }
 
 
 def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
     """The keepers whose directory here is a copy, made before the latest write that is in sight."""
     written_at, copied_at = newest.commit.time if newest.commit else 0.0, {}
-    for index in range(len(run.config.run.keepers)):
+    for index in run.keepers_in_sight():
         with contextlib.suppress(OSError):
             head = ((directory := run.keeper_directory(index)) / POINTER_FILE).stat()
             if (home := _noted_home(directory)) == _inode(directory):

@@ -23,6 +23,7 @@ from headrace.core.stored.archive import Manifest
 from headrace.core.stored.checksums import seal_json, unseal_json
 from headrace.core.stored.migrations import FORMAT
 from headrace.core.stored.records import CommitPointer, Phase
+from headrace.protocol.log.election import HighWater
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 from headrace.transport.keeper_addresses import keeper_addresses
@@ -110,26 +111,26 @@ def _at_present(run: Run, known: Identity) -> tuple[str, ...]:
 
 def check_directories(run: Run) -> None:
     """For whoever reads or moves all the keepers' directories that are in sight."""
-    for index in range(len(run.config.run.keepers)):
+    for index in run.keepers_in_sight():
         if known := _identity_in(run, index):
             _check_belongs(run, index, known)
 
 
 def check_formats(run: Run) -> None:
     """A later Headrace's records may not decode, or may decode and mean something else."""
-    for index in range(len(run.config.run.keepers)):
+    for index in run.keepers_in_sight():
         if known := _identity_in(run, index):
             _check_format(run.keeper_directory(index), known)
 
 
 def has_todays_format(run: Run) -> bool:
     """Whether a keeper of this release has been in one of the directories in sight."""
-    known = (_identity_in(run, index) for index in range(len(run.config.run.keepers)))
+    known = (_identity_in(run, index) for index in run.keepers_in_sight())
     return any(each.format == FORMAT for each in known if each)
 
 
 def check_keeper_count(run: Run) -> None:
-    for index in range(MOST_KEEPERS):
+    for index in *run.keepers_in_sight(), *range(len(run.config.run.keepers), MOST_KEEPERS):
         known = _identity_in(run, index)
         differs = known and _has_id(run, known) and len(known.keepers) != len(run.config.run.keepers)
         if differs and (known := _founded_as(run, index)):
@@ -147,9 +148,10 @@ def note_high_water(
     return _write(_mark_path(run, index), mark)
 
 
-def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
-    """The serial of the latest commit pointer that those keepers have noted here, or 0."""
-    return max((mark.serial for mark in marks_in_sight(run, keepers)), default=0)
+def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> HighWater:
+    """Of the latest commit pointer that those keepers have noted here."""
+    marks = marks_in_sight(run, keepers)
+    return max((HighWater(mark.serial, mark.segment) for mark in marks), default=HighWater())
 
 
 def marks_in_sight(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> list[HighWaterMark]:

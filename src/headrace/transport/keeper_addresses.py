@@ -49,6 +49,7 @@ AnyRun = TypeVar("AnyRun", bound=Run)
 class ReplacedNote(msgspec.Struct):
     run: str  # tells it from the note of an earlier run at the same path
     replacements: list[Replacement]
+    founding: int | None = None  # likewise, after `init --anew`. Up to format 8, notes do not say.
 
 
 class KeeperAddresses:
@@ -57,6 +58,8 @@ class KeeperAddresses:
     def __init__(self, run: Run) -> None:
         self._directory, self._names = run.directory, run.config.run.keepers
         self._run = run.key("replaced-keepers").hex()[:16]
+        self._in_sight = Run(run.directory, run.config, run.secret).keepers_in_sight  # it may be pinned
+        self._founding = run.config.run.founding
         self._known: set[Replacement] = set()
         self.read_notes()
 
@@ -103,7 +106,7 @@ class KeeperAddresses:
 
     def read_notes(self) -> None:
         """The one beside run.toml, and those of the keepers' directories that are in sight."""
-        for name in "", *(f"keeper-{index}" for index in range(len(self._names))):
+        for name in "", *(f"keeper-{index}" for index in self._in_sight()):
             self.learn(self._noted_in(self._directory / name))
 
     def write_note(self, directory: Path | None = None) -> bool:
@@ -112,7 +115,7 @@ class KeeperAddresses:
         noted = self._noted_in(directory)
         if noted >= self._known.copy():
             return True
-        note = ReplacedNote(self._run, sorted(noted | self._known))
+        note = ReplacedNote(self._run, sorted(noted | self._known), self._founding)
         try:
             durable.write(directory / REPLACED_FILE, msgspec.json.encode(note))
         except OSError:
@@ -135,7 +138,7 @@ class KeeperAddresses:
         """Nothing if the note is missing or damaged: the others tell of it again."""
         with suppress(OSError, msgspec.MsgspecError), (directory / REPLACED_FILE).open("rb") as file:
             note = msgspec.json.decode(file.read(MOST_BYTES), type=ReplacedNote)
-            if note.run == self._run:
+            if note.run == self._run and note.founding in (None, self._founding):
                 return set(note.replacements)
         return set()
 

@@ -20,6 +20,7 @@ import msgspec
 from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers
+from headrace.core.hung_folders import answering
 from headrace.core.settings.config import Config, parse_config
 from headrace.core.settings.privacy import check_directory, make_private
 from headrace.core.stored import migrations
@@ -81,10 +82,18 @@ class Run:
         purpose = f"run/{self.config.run.id}/{purpose}" if self.config.run.id else purpose
         return hmac.digest(self.secret, purpose.encode(), "sha256")
 
+    def own_key(self, purpose: str) -> bytes:
+        """As `key`, but not shared with a run that `init --anew` began from this one's files.
+
+        Only what serves both, such as a rank and its ring, may go by `key`.
+        """
+        founding = self.config.run.founding
+        return self.key(f"{purpose}/{founding}" if founding else purpose)
+
     @property
     def fingerprint(self) -> bytes:
         """Tells runs apart within one process. The secret does not, as several runs may share it."""
-        return self.key("fingerprint")
+        return self.own_key("fingerprint")
 
     @property
     def link_key(self) -> bytes:
@@ -96,8 +105,7 @@ class Run:
         run, training = self.config.run, self.config.training
         held_out = f"{float(training.held_out_share)}/{training.held_out_steps}"
         held_out += "" if training.held_out_draw == "digits" else f"/{training.held_out_draw}"
-        founding = f"/{run.founding}" if run.founding else ""
-        return self.key(f"link/{run.seed}/{held_out}/{run.tls}/{_ensemble(self.config)}{founding}")
+        return self.own_key(f"link/{run.seed}/{held_out}/{run.tls}/{_ensemble(self.config)}")
 
     def local_address(self, role: str, node: str | None = None) -> str:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""
@@ -114,6 +122,10 @@ class Run:
 
     def keeper_directory(self, index: int) -> Path:
         return self.directory / f"keeper-{index}"
+
+    def keepers_in_sight(self) -> list[int]:
+        """All but those whose directory hangs. Whoever can do without one looks only in these."""
+        return answering([self.keeper_directory(index) for index in range(len(self.config.run.keepers))])
 
     def keeper_lock(self, index: int) -> Path:
         """Held by whoever writes in that directory."""
@@ -284,7 +296,7 @@ def _ensemble(config: Config) -> str:
 
 
 def _notes(run: Run) -> list[FixedSettings]:
-    return [note for index in range(len(run.config.run.keepers)) if (note := settled_by(run, index))]
+    return [note for index in run.keepers_in_sight() if (note := settled_by(run, index))]
 
 
 def settled_by(run: Run, index: int) -> FixedSettings | None:

@@ -28,6 +28,7 @@ awaits a node that has missed the close and could get that file nowhere else.
 import logging
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -80,6 +81,25 @@ CONTRADICTED = (
 NOT_RESUMING = (
     "The run is at close {at}, so --resume {told} does not open it: to go on with it, pass --resume {at}."
 )
+
+
+class HighWater(NamedTuple):
+    """Of a commit pointer that has been in etcd."""
+
+    serial: int = 0
+    segment: int = 0  # the number of its last
+
+    def least_serial(self, pointer: CommitPointer) -> int:
+        """What etcd must have reached. A closed run's serial goes on growing, but names nothing new.
+
+        So a backup of a close may have a mark that was copied later than its etcd, and go on from there.
+        """
+        last = pointer.segment.number if pointer.segment else 0
+        has_all = last > self.segment or (last == self.segment and pointer.phase is Phase.CLOSED)
+        return 0 if self.segment and has_all else self.serial
+
+
+NOTHING_NOTED = HighWater()
 
 
 # Events.
@@ -187,13 +207,13 @@ class Election:
         peers: Peers,
         resume: int | None,
         now: float,
-        high_water: int = 0,
+        high_water: HighWater = NOTHING_NOTED,
         run_id: int = 0,
         wait_for_node_s: float = 0.0,
     ) -> None:
         """`peers` is only read, and `now` is by its clock. `resume` is the number of a close to open again.
 
-        `high_water` is a serial that the commit pointer is known to have reached.
+        `high_water` is how far the commit pointer is known to have got.
         """
         self._peers, self._told_to_resume, self._high_water = peers, resume, high_water
         self._run_id, self._wait_for_node_s = run_id, wait_for_node_s
@@ -397,7 +417,7 @@ class Election:
         pointer = CommitPointer()
         if POINTER_KEY in keys:
             pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
-        reached = max(known.serial, self._high_water)
+        reached = max(known.serial, self._high_water.least_serial(pointer))
         if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
             return self._refuse(FORGOTTEN)
         objection = "" if peers.is_a_sleepers(self._testimony, pointer) else self._testimony.against(pointer)

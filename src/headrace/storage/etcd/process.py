@@ -151,7 +151,7 @@ class Relocation(NamedTuple):
 
 
 def _seat(run: Run, index: int) -> str:
-    return run.key(f"custody/{index}/{run.config.run.keepers[index]}").hex()[:16]
+    return run.own_key(f"custody/{index}/{run.config.run.keepers[index]}").hex()[:16]
 
 
 class EtcdProcess:

@@ -82,7 +82,10 @@ class RollCall:
                     self._token = secrets.token_bytes(NONCE_BYTES)
                     self._on_gone(set(gone))
                 elif asker:  # none if the socket was shut
-                    complain(f"{asker[0]}:{asker[1]}", "its roll call is not signed with the run's secret")
+                    complain(
+                        f"{asker[0]}:{asker[1]}",
+                        "its roll call is not signed with the run's secret",
+                    )
 
 
 def go_on_without(run: Run, gone: set[int]) -> None:
@@ -137,7 +140,7 @@ def _socket_for(host: str) -> socket.socket:
 
 
 def _sign(run: Run, context: bytes, body: bytes) -> bytes:
-    return hmac.digest(run.key("etcd/roll-call"), context + body, "sha256") + body
+    return hmac.digest(run.own_key("etcd/roll-call"), context + body, "sha256") + body
 
 
 def _verify(run: Run, context: bytes, datagram: bytes) -> bytes | None:
