@@ -31,7 +31,7 @@ def files_in(directory, pattern="*"):
 def export(directory):
     with draft_in(directory) as draft:
         fill(draft, NEW)
-        publish(draft, ["*.table"], turn=directory.parent)
+        publish(draft, ["*.table"], turn=directory)
 
 
 def test_a_set_of_files_replaces_the_whole_earlier_set_and_nothing_else(tmp_path):
@@ -80,8 +80,9 @@ def test_exports_take_turns_where_only_a_file_that_is_open_for_writing_can_be_lo
     def flock_as_on_nfs(descriptor, how):
         if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY:
             raise OSError(errno.EBADF, "Bad file descriptor")
-        locked.append(Path(os.readlink(f"/proc/self/fd/{descriptor}")).parent)
+        locked.append(Path(os.readlink(f"/proc/self/fd/{descriptor}")).name)
 
     monkeypatch.setattr(fcntl, "flock", flock_as_on_nfs)
+    (tmp_path / "run.toml").touch()
     export(tmp_path)
-    assert locked == [tmp_path.parent]
+    assert locked == ["run.toml"]

@@ -13,7 +13,7 @@ from typing import BinaryIO
 
 from headrace.core import durable
 
-PREFIX, LOCK_FILE = ".exporting-", "export.lock"
+PREFIX = ".exporting-"
 ABANDONED_S = 86_400.0  # for a draft of another machine, whose lock may not be seen from here
 
 
@@ -45,7 +45,7 @@ def publish(draft: Path, patterns: Iterable[str], turn: Path) -> None:
     """Moves a draft's files beside it, in place of all that match the patterns.
 
     No old file ever stands beside a new one, and an error or an interrupt puts the old ones back. Processes
-    take turns by a lock in the folder `turn`, which other users must be unable to open.
+    take turns by a lock in `turn`, a run's directory, which other users must be unable to open.
     """
     directory, new = draft.parent, [_seal(file) for file in draft.iterdir()]
     aside = Path(tempfile.mkdtemp(dir=draft))
@@ -69,12 +69,10 @@ def _seal(file: Path) -> Path:
     return file
 
 
-def _lock_file(folder: Path) -> Path:
-    """On NFS a folder's lock holds on one machine only. That must do if nothing can be written there."""
-    with suppress(OSError):
-        (folder / LOCK_FILE).touch(0o600)
-        return folder / LOCK_FILE
-    return folder
+def _lock_file(run_directory: Path) -> Path:
+    """On NFS a folder's lock holds on one machine only. That must do in a run that cannot be written."""
+    settings = run_directory / "run.toml"
+    return settings if os.access(settings, os.W_OK) else run_directory
 
 
 def _own_prefix() -> str:
