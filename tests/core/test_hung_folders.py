@@ -22,7 +22,8 @@ def run(tmp_path, monkeypatch):
 
 def hang(run, index):
     """A named pipe with no writer holds whoever opens it. Returns the function that mends it."""
-    (directory := run.keeper_directory(index)).mkdir()
+    (directory := run.directory / f"disk-{index}").mkdir()
+    run.keeper_directory(index).symlink_to(directory)
     pipes = [directory / name for name in ("head.json", "identity.json", "settled.json", REPLACED_FILE)]
     for pipe in pipes:
         os.mkfifo(pipe)
@@ -36,7 +37,7 @@ def hang(run, index):
     return mend
 
 
-def test_it_is_passed_over_by_one_thread_until_it_answers_again(run):
+def test_it_is_passed_over_after_one_try_until_it_answers_again(run):
     before, mend = set(threading.enumerate()), hang(run, 0)
     try:
         check_settled(run), check_directories(run), check_keeper_count(run)

@@ -40,7 +40,7 @@ FORMER_FILE = "former-keepers.json"
 
 
 def has_begun(run: Run) -> bool:
-    return any(startup_state_on_disk(run, index).has_history for index in range(len(run.config.run.keepers)))
+    return any(startup_state_on_disk(run, index).has_history for index in run.keepers_in_sight())
 
 
 def note_begun(run: Run) -> None:

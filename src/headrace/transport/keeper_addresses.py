@@ -58,7 +58,7 @@ class KeeperAddresses:
     def __init__(self, run: Run) -> None:
         self._directory, self._names = run.directory, run.config.run.keepers
         self._run = run.key("replaced-keepers").hex()[:16]
-        self._in_sight = Run(run.directory, run.config, run.secret).keepers_in_sight  # it may be pinned
+        self._in_sight = Run(run.directory, run.config, run.secret).keepers_in_sight  # so that no pin is kept
         self._founding = run.config.run.founding
         self._known: set[Replacement] = set()
         self.read_notes()

@@ -125,7 +125,8 @@ class Run:
 
     def keepers_in_sight(self) -> list[int]:
         """All but those whose directory hangs. Whoever can do without one looks only in these."""
-        return answering([self.keeper_directory(index) for index in range(len(self.config.run.keepers))])
+        everyone = range(len(self.config.run.keepers))
+        return answering([Run.keeper_directory(self, index) for index in everyone])  # never a pinned one
 
     def keeper_lock(self, index: int) -> Path:
         """Held by whoever writes in that directory."""
