@@ -33,7 +33,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
 | A missed close | It takes `give_up_s` to end a process that can see no sign of it, and a trainer that sees no keeper's directory and comes too late raises | [bounded waits](bounded-waits.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
-| "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
+| "Best" | It is [an estimate across a resume](one-scale.md). After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
 | What cannot be detected | 1007, 1009, part of 3010, 3016, N18, N19 and N24 | [disks](undetectable-disks.md), [scripts](undetectable-scripts.md) |
 | Size | The cures were to remove more lines than they added, and did not: `src/` and `clients/` gained 4,900 lines and lost 2,600 | |
@@ -81,7 +81,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | The optimizer's step | [early-step](early-step.md), [round-end](round-end.md), [trainer-seconds](trainer-seconds.md), [late-mean](late-mean.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
-| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [counting-copies](counting-copies.md) |
+| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [one-scale](one-scale.md), [counting-copies](counting-copies.md), [fresh-evidence](fresh-evidence.md) |
 | What cannot be detected | [undetectable-disks](undetectable-disks.md), [undetectable-scripts](undetectable-scripts.md) |
 | Network cards, and fast links | [stripes](stripes.md), [exchange-roofline](exchange-roofline.md) |
 | Resuming, and missing a close | [resuming](resuming.md), [bounded-waits](bounded-waits.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
