@@ -14,6 +14,7 @@ from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage.etcd import roll_call
 from headrace.storage.etcd.recovery import StartupState
 from headrace.storage.etcd.roll_call import RollCall
+from headrace.storage.sample_files import Folder
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import Refused
 from headrace.transport.keeper_addresses import KeeperAddresses
@@ -46,7 +47,7 @@ def test_a_leftover_of_a_run_that_never_closed_gets_no_word_in(tmp_path):
 @pytest.fixture
 def old_and_new(tmp_path):
     with free_keepers(3) as keepers:
-        create_run(tmp_path, {"run": {"keepers": keepers}})
+        create_run(tmp_path, {"run": {"keepers": keepers}, "staging": {"carry_over_dir": "../saves"}})
         old = Run.open(tmp_path)
         found_anew(old)
         yield old, Run.open(tmp_path)
@@ -60,6 +61,11 @@ def test_a_leftover_keeper_is_not_heard_in_the_new_runs_roll_call(old_and_new):
         heard = set()
         until(lambda: heard.update(each.keeper for each in roll_call._call(new, {1, 2}, 1.0)) or heard)
     assert heard == {1}
+
+
+def test_each_run_saves_in_a_folder_of_its_own_so_that_no_prune_takes_the_others(old_and_new):
+    old, new = (Folder(run).path for run in old_and_new)
+    assert old != new and old.parent == new.parent
 
 
 def test_the_old_runs_replacements_do_not_lead_the_new_one_astray(old_and_new):

@@ -9,6 +9,8 @@ import pytest
 from headrace.core import durable
 from headrace.core.drafts import draft_in, publish, replacing
 from headrace.core.settings.run import Run
+from headrace.core.stored.forget_notes import write_note
+from headrace.core.stored.forgetting import Forgetting
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
 
@@ -35,6 +37,12 @@ def after_a_cut(tmp_path, monkeypatch):
     yield files
     for descriptor in held:
         os.close(descriptor)
+
+
+def test_an_order_to_forget(tmp_path, after_a_cut):
+    write_note(tmp_path, Forgetting.of(3, 5, []))
+    (note,) = tmp_path.glob("forget/*")
+    assert after_a_cut()[f"forget/{note.name}"] == note.read_bytes()
 
 
 def test_exported_weights(tmp_path, after_a_cut):

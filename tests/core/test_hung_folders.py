@@ -5,11 +5,14 @@ import threading
 
 import pytest
 
+from headrace.client.close_detector import latest_pointer
 from headrace.core import hung_folders
 from headrace.core.settings.run import Run, check_settled
 from headrace.launch.rundir import create_run
+from headrace.ledger.source import Source
 from headrace.storage.identity import check_directories, check_keeper_count
 from headrace.transport.keeper_addresses import REPLACED_FILE, KeeperAddresses
+from headrace.transport.keepers import Replies
 from tests.system.rig import until
 
 
@@ -42,6 +45,7 @@ def test_it_is_passed_over_after_one_try_until_it_answers_again(run):
     try:
         check_settled(run), check_directories(run), check_keeper_count(run)
         assert KeeperAddresses(run).current == run.config.run.keepers
+        assert Source(run, Replies(None, [])).silent and latest_pointer(run) is None
         assert 0 not in run.keepers_in_sight()
         until(lambda: sum(each.name == "headrace-disk" for each in set(threading.enumerate()) - before) == 1)
     finally:

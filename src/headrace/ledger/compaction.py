@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from headrace.core import durable
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import MB, LedgerSettings
@@ -194,11 +195,9 @@ def compact_for_keeper(
         source = Source.at(run, pointer, keeper)
         segments = source.stream(most=MOST_NEW_PARTS * 2 * PART_SEGMENTS)
         generation = compact(pointer, source.archive(), segments, run.config.ledger, scratch)
-        own.mkdir(exist_ok=True)
+        durable.make_folder(own)
         for file in generation.files:
-            with (scratch / file.name).open("rb") as written:
-                os.fsync(written)
-            (scratch / file.name).replace(own / file.name)
+            durable.rename(scratch / file.name, own / file.name)
     finally:
         shutil.rmtree(scratch, ignore_errors=True)
     return generation

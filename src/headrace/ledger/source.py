@@ -82,9 +82,9 @@ def pointers_on_disk(run: Run) -> list[CommitPointer]:
 
 
 def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
-    paths = [run.keeper_directory(index) / "head.json" for index in range(len(run.config.run.keepers))]
     pointers, problem = {}, None
-    for index, path in enumerate(paths):
+    for index in run.keepers_in_sight():
+        path = run.keeper_directory(index) / "head.json"
         try:
             pointer = CommitPointer.from_json(read_whole(path))
             if not pointer.is_of(run.config.run.id):
@@ -147,7 +147,7 @@ def _heads_on_disk(run: Run) -> list[CommitPointer]:
                 heads.append(pointer)
         _being_read.discard(path)
 
-    for index in range(len(run.config.run.keepers)):
+    for index in run.keepers_in_sight():
         if (path := run.keeper_directory(index) / "head.json") not in _being_read:
             _being_read.add(path)
             looks.append(threading.Thread(target=look, args=(path,), name="headrace-head", daemon=True))
@@ -172,11 +172,11 @@ class Source:
     def __init__(self, run: Run, replies: Replies, pointer: CommitPointer | None = None) -> None:
         self._run, self.config = run, run.config
         self.down, self.silent = not replies.alive, replies.silent
-        everyone = range(len(run.config.run.keepers))
+        everyone, in_sight = range(len(run.config.run.keepers)), run.keepers_in_sight()
         self.is_leaders = bool(pointer or replies.answer)
         self._refusal = replies.refusal
         # A keeper may go on if it is frozen, refuses this reader, or has an address that means nothing here.
-        self.silent |= self.down and any(is_held(run.keeper_lock(index)) for index in everyone)
+        self.silent |= self.down and any(n not in in_sight or is_held(run.keeper_lock(n)) for n in everyone)
         seems_crashed = self.down and not self.silent and not replies.refusal
         self.crashed = seems_crashed and all(
             are_locks_seen(run.directory, run.keeper_lock(i)) for i in everyone
@@ -216,7 +216,7 @@ class Source:
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
         self.may_be_behind |= self._is_unused or 0 < len(on_disk) == len(went_back)
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
-        self._disks = list(everyone)
+        self._disks = in_sight
         self._chosen_close: int | None = None
         self._connections: dict[int, Connection] = {}
 

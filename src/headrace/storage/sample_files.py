@@ -22,6 +22,7 @@ from typing import IO, NamedTuple
 import msgspec
 import numpy as np
 
+from headrace.core import durable
 from headrace.core.bounds import Natural
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.errors import HeadraceError
@@ -89,7 +90,8 @@ class Folder:
     def __init__(self, run: Run) -> None:
         elsewhere = os.path.expanduser(os.path.expandvars(run.config.staging.carry_over_dir))
         self._home, self._patience_s = run.directory, WAITING_SHARE * run.config.staging.carry_over_s
-        self.path = self._home / (Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else USUAL_FOLDER)
+        name = f"run-{run.config.run.id}" + (f"-{run.config.run.founding}" if run.config.run.founding else "")
+        self.path = self._home / (Path(elsewhere, name) if elsewhere else USUAL_FOLDER)
         is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
         self.place = SavePlace(os.fsencode(self.path.relative_to(self._home) if is_inside else self.path))
 
@@ -135,13 +137,9 @@ class Folder:
         """Syncs a file that `create` gave, and only then gives it the name under which it is read."""
         file.flush()
         os.fsync(file)
-        (self.path / str(name)).rename(self.path / str(name._replace(is_finished=True)))
-        for directory in self.path, self.path.parent:
-            descriptor = os.open(directory, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+        finished = self.path / str(name._replace(is_finished=True))
+        durable.rename(self.path / str(name), finished, is_synced=True)
+        durable.sync_folder(self.path.parent)
 
     def cut_short(self, name: FileName, file: IO[bytes]) -> bool:
         """For a file that could not be finished. Returns whether any of it is left."""

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.core import durable
 from headrace.core.columns import checksum
 from headrace.core.drafts import replacing
 from headrace.core.errors import HeadraceError
@@ -20,7 +21,7 @@ def _name(order: Forgetting, content: bytes) -> str:
 def write_note(directory: Path, order: Forgetting) -> None:
     content = msgspec.msgpack.encode(order)
     try:
-        (directory / FOLDER).mkdir(mode=0o700, exist_ok=True)
+        durable.make_folder(directory / FOLDER, 0o700)
         with replacing(directory / FOLDER / _name(order, content)) as file:
             file.write(content)
     except OSError as error:

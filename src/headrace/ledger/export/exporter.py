@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from headrace.core import durable
 from headrace.core.drafts import draft_in, publish
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import Permutation
@@ -75,7 +76,7 @@ def export(
     """An earlier export in `output` is replaced only once this one is whole."""
     ledger = Source.with_records(run, at_hand, close).follow(Ledger.of)
     try:
-        output.mkdir(mode=0o700, parents=True, exist_ok=True)
+        durable.make_folder(output, 0o700)
         with draft_in(output) as draft:
             exported = _write(ledger, run.config.run.seed, selection, draft, spans_only)
             publish(draft, [f"{table}.parquet" for table in COLUMNS], turn=run.directory)
