@@ -41,7 +41,7 @@ def after_a_cut(tmp_path, monkeypatch):
 
 def test_an_order_to_forget(tmp_path, after_a_cut):
     write_note(tmp_path, Forgetting.of(3, 5, []))
-    (note,) = tmp_path.glob("forget/*")
+    (note,) = tmp_path.glob("forget/*.order")
     assert after_a_cut()[f"forget/{note.name}"] == note.read_bytes()
 
 

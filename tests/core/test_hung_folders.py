@@ -7,9 +7,11 @@ import pytest
 
 from headrace.client.close_detector import latest_pointer
 from headrace.core import hung_folders
+from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run, check_settled
 from headrace.launch.rundir import create_run
 from headrace.ledger.source import Source
+from headrace.stager import service
 from headrace.storage.identity import check_directories, check_keeper_count
 from headrace.transport.keeper_addresses import REPLACED_FILE, KeeperAddresses
 from headrace.transport.keepers import Replies
@@ -51,6 +53,24 @@ def test_it_is_passed_over_after_one_try_until_it_answers_again(run):
     finally:
         mend()
     until(lambda: run.keepers_in_sight() == [0, 1, 2])
+
+
+def test_a_stager_starts_without_a_hung_folder_of_saves_and_ends_if_that_proves_unsafe(run, monkeypatch):
+    thawed, exits, served = threading.Event(), [], []
+
+    def check_parents(_):
+        thawed.wait()
+        raise HeadraceError("Other users may replace it")
+
+    monkeypatch.setattr(service, "HUNG_AFTER_S", 0.0)
+    monkeypatch.setattr(service, "check_parents", check_parents)
+    monkeypatch.setattr(service, "start_logging", lambda *_: None)
+    monkeypatch.setattr(service, "serve", lambda *_: served.append(True))
+    monkeypatch.setattr(os, "_exit", exits.append)
+    service.run_stager(run, "node", None)
+    assert served and not exits
+    thawed.set()
+    until(lambda: exits == [1])
 
 
 def test_a_majority_is_waited_for(run):

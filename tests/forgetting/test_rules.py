@@ -170,11 +170,13 @@ def test_rewinds_are_told_by_member_also_through_a_new_feeder():
     assert rewinds.latest == [(1, 4, 10), (1, 18, 20)]
 
 
-def test_a_damaged_order_is_refused(tmp_path):
+def test_a_damaged_order_is_refused_only_if_its_spare_is_too(tmp_path):
     write_note(tmp_path, order := Forgetting.of(1, 2, [(0, 5, 5)]))
     assert read_notes(tmp_path) == [order]
-    (path,) = (tmp_path / "forget").iterdir()
+    path, spare = sorted((tmp_path / "forget").iterdir())
     path.write_bytes(path.read_bytes()[:-1] + b"\x01")
+    assert read_notes(tmp_path) == [order]
+    spare.write_bytes(b"")
     with pytest.raises(HeadraceError, match="damaged"):
         read_notes(tmp_path)
 

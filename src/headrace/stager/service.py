@@ -7,10 +7,16 @@ import sys
 import threading
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from threading import Thread
 from typing import Any
 
 from headrace.client.close_detector import CloseDetector
 from headrace.client.exits import ask_to_be_spared
+from headrace.core.errors import HeadraceError
+from headrace.core.handlers import start_without_signals
+from headrace.core.hung_folders import HUNG_AFTER_S
 from headrace.core.settings.privacy import SAFE_PATH, check_parents
 from headrace.core.settings.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
@@ -75,10 +81,36 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     return endings[0]
 
 
+def _check_folder(folder: Path) -> None:
+    """Now, since at the close a refusal would cost the samples. A disk that hangs must cost no training."""
+    refusals: SimpleQueue[HeadraceError | None] = SimpleQueue()
+
+    def check() -> None:
+        refusal = None
+        try:
+            check_parents(folder)
+        except HeadraceError as error:
+            refusal = error
+        refusals.put(refusal)
+
+    def end_if_refused() -> None:
+        if refusal := refusals.get():
+            log.error("%s", refusal)
+            os._exit(1)  # before it trains on what a stranger may have put there
+
+    start_without_signals(Thread(target=check, daemon=True).start)
+    try:
+        if refusal := refusals.get(timeout=HUNG_AFTER_S):
+            raise refusal
+    except Empty:
+        log.warning("The disk of %s does not answer, so this stager starts without it", folder)
+        start_without_signals(Thread(target=end_if_refused, daemon=True).start)
+
+
 def run_stager(run: Run, node: str | None, host: str | None) -> None:
     start_logging("stager", node_name(node))
     check_settled(run)
-    check_parents(Folder(run).path)  # at the close, a refusal would cost the samples
+    _check_folder(Folder(run).path)
     if serve(run, node, host):
         # The ledger has written off its samples. A new image of the process is the surest way to forget
         # them, and leaves the old memory untouched for trainers that are still reading it.

@@ -1,5 +1,7 @@
 """The orders of `headrace forget`, as files in the run's directory. Each keeper that takes charge reads them,
-so an order needs no keeper to be up."""
+so an order needs no keeper to be up. Keepers may all read one copy of that directory, so each note has a
+spare.
+"""
 
 from pathlib import Path
 
@@ -7,11 +9,10 @@ import msgspec
 
 from headrace.core import durable
 from headrace.core.columns import checksum
-from headrace.core.drafts import replacing
 from headrace.core.errors import HeadraceError
 from headrace.core.stored.forgetting import Forgetting
 
-FOLDER, SUFFIX = "forget", ".order"
+FOLDER, SUFFIX, SPARE = "forget", ".order", ".spare"
 
 
 def _name(order: Forgetting, content: bytes) -> str:
@@ -22,8 +23,9 @@ def write_note(directory: Path, order: Forgetting) -> None:
     content = msgspec.msgpack.encode(order)
     try:
         durable.make_folder(directory / FOLDER, 0o700)
-        with replacing(directory / FOLDER / _name(order, content)) as file:
-            file.write(content)
+        path = directory / FOLDER / _name(order, content)
+        for copy in path.with_suffix(SPARE), path:
+            durable.write(copy, content)
     except OSError as error:
         raise HeadraceError(
             f"Cannot write in {directory / FOLDER} ({error.strerror}): mend that, and try again."
@@ -35,11 +37,12 @@ def read_notes(directory: Path) -> list[Forgetting]:
 
 
 def _read(path: Path) -> Forgetting:
-    try:
-        order = msgspec.msgpack.decode(content := path.read_bytes(), type=Forgetting)
-        if path.name == _name(order, content):
-            return order
-        trouble = "it is damaged"
-    except (OSError, msgspec.MsgspecError) as error:
-        trouble = str(error)
+    for copy in path.with_suffix(SPARE), path:
+        try:
+            order = msgspec.msgpack.decode(content := copy.read_bytes(), type=Forgetting)
+            if path.name == _name(order, content):
+                return order
+            trouble = "it is damaged"
+        except (OSError, ValueError, msgspec.MsgspecError) as error:
+            trouble = str(error)
     raise HeadraceError(f"Cannot read {path} ({trouble}): delete it, and give that `headrace forget` again.")
