@@ -62,8 +62,13 @@ def check_has_its_past(directory, before):
     now = past_of(directory)
     assert before["saved"] and before["scores"] and any(each["undone"] for each in before["checkpoints"])
     assert (now["saved"], now["scores"]) == (before["saved"], before["scores"])
+    (best,) = [each for each in now["checkpoints"] if each["best"]]
+    assert not best["undone"]
+    was_marked = any(each["best"] for each in before["checkpoints"])  # format 8 marked none after a resume
     for ours, theirs in zip(now["checkpoints"], before["checkpoints"], strict=True):
-        assert {key: ours[key] for key in theirs} == theirs
+        assert {key: ours[key] for key in theirs} == (
+            theirs if was_marked else theirs | {"best": ours is best}
+        )
 
 
 def check_went_on(directory, said):
