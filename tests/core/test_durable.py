@@ -6,13 +6,15 @@ from pathlib import Path
 
 import pytest
 
+from headrace.client.exits import try_to_write
 from headrace.core import durable
 from headrace.core.drafts import draft_in, publish, replacing
 from headrace.core.settings.run import Run
 from headrace.core.stored.forget_notes import write_note
 from headrace.core.stored.forgetting import Forgetting
 from headrace.launch.move import move_keepers
-from headrace.launch.rundir import create_run, free_keepers
+from headrace.launch.rundir import claim_directory, create_run, free_keepers
+from headrace.launch.slurm.verbs import write_script
 
 
 @pytest.fixture
@@ -57,6 +59,19 @@ def test_exported_tables_in_new_folders(tmp_path, after_a_cut):
         (draft / "x.table").write_bytes(b"rows")
         publish(draft, ["*.table"], turn=tmp_path)
     assert after_a_cut()["a/b/x.table"] == b"rows"
+
+
+def test_a_launchers_record(tmp_path, after_a_cut):
+    assert try_to_write(tmp_path / "exits.json", [1]) is None
+    assert after_a_cut() == {"exits.json": b"[1]"}
+
+
+def test_a_new_run_in_new_folders(tmp_path, after_a_cut):
+    with claim_directory(directory := tmp_path / "runs/first"):
+        create_run(directory, {})
+        write_script(directory)
+    for name in "run.toml", "secret", "job.sbatch":
+        assert after_a_cut()[f"runs/first/{name}"] == (directory / name).read_bytes()
 
 
 def test_a_move_leaves_no_sign_of_being_cut_short(tmp_path, after_a_cut):

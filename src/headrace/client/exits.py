@@ -26,6 +26,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
 from headrace.client.slurm_queue import QUEUE_AGE_S, was_any_queued
+from headrace.core import durable
 from headrace.core.bounded_files import read_whole
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
@@ -117,14 +118,8 @@ class ExitsWriter:
 
 def try_to_write(path: Path, record: object) -> OSError | None:
     """A full disk stops no launcher, whose own exit status does not depend on the file."""
-    draft = path.with_name(f"{path.name}.new")
     try:
-        draft.touch(mode=0o600)
-        with draft.open("wb") as file:
-            file.write(msgspec.json.encode(record))
-            file.flush()
-            os.fsync(file)
-        draft.replace(path)
+        durable.write(path, msgspec.json.encode(record))
     except OSError as error:
         return error
     return None

@@ -7,7 +7,7 @@ import secrets
 import socket
 import time
 from collections.abc import Container, Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from headrace.client.exits import LAUNCHER_LOCK
+from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.settings.config import Config, check_keeper_hosts, parse_config
@@ -134,21 +135,10 @@ def create_run(directory: Path, settings: Settings) -> None:
     try:
         create_secret(directory)
         draft.write_text(text)
-        _sync(draft)  # or a power cut could leave it empty, which reads as all the defaults
-        draft.replace(directory / "run.toml")
-        _sync(directory)
-        with suppress(OSError):  # it may be closed to us
-            _sync(directory.absolute().parent)
+        durable.rename(draft, directory / "run.toml")  # an empty one would read as all the defaults
+        durable.sync_folder(directory.absolute().parent)
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def render(settings: Settings) -> str:

@@ -16,6 +16,7 @@ from typing import Annotated, Any
 from typer import Argument, Exit, Option
 from typer.core import TyperCommand
 
+from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.privacy import drop_safe_path
 from headrace.transport.logs import start_logging
@@ -269,6 +270,8 @@ def write_script(directory: Path) -> Path:
     try:
         with path.open("x") as file:
             file.write(TEMPLATE.format(python=shlex.quote(sys.executable)))
+        durable.sync(path)
+        durable.sync_folder(directory)
     except OSError as error:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another path.") from None
     return path
