@@ -70,6 +70,15 @@ def files_with_samples(directory: Path):
     return [path for path in directory.rglob("*") if path.is_file() and MARK in path.read_bytes()]
 
 
+@pytest.mark.parametrize("how", ["damaged", "deleted"])
+def test_a_closed_run_is_resumed_though_its_only_commit_pointer_on_disk_is_lost(tmp_path, how):
+    before, head = job(tmp_path / "run", 0, nodes=1), tmp_path / "run/keeper-0/head.json"
+    head.write_bytes(head.read_bytes()[:-9]) if how == "damaged" else head.unlink()
+    after = job(tmp_path / "run", 1, nodes=1)
+    assert after["committed"] > before["committed"]
+    assert after["samples"]["offered"] == 2 * before["samples"]["offered"]
+
+
 def test_prune_spares_the_save_of_an_unclosed_copy_while_the_originals_keepers_answer(tmp_path):
     from tests.system.rig import until  # which this file cannot import as a script
 

@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from headrace.client.close_detector import is_phase_unknown
 from headrace.core.messages import Ask
 from headrace.core.settings.attachments import on_one_stream
 from headrace.core.settings.memory_budget import ring_bytes
@@ -70,7 +71,7 @@ class LocalLauncher(Launcher):
         self.attachment = attachment
         patience_s = math.inf if attachment else 0.0  # it holds no nodes, and somebody is at its terminal
         rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S, successor_s=patience_s)
-        self.has_crashed = launch.phase is Phase.RUNNING
+        self.has_crashed = launch.phase is Phase.RUNNING or is_phase_unknown(launch.run)
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
         threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (team_size(spec.training) - 1))

@@ -25,7 +25,7 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.client.close_detector import committed_on_disk, phase_on_disk
+from headrace.client.close_detector import committed_on_disk, is_phase_unknown, phase_on_disk
 from headrace.client.exits import (
     EXITS_FILE,
     LAUNCHER_LOCK,
@@ -146,7 +146,7 @@ class NewJob:
         self._id = allocation.id
         self._submitted_at = allocation.submitted_at()
         self._stop_asked_at = stop_asked_at(run.directory)
-        self._has_run_begun = phase_on_disk(run) is not None
+        self._has_run_begun = phase_on_disk(run) is not None or is_phase_unknown(run)
         was_queued = self._id not in handed_on(run).jobs and is_stop_asked(run.directory, self._submitted_at)
         # One that was in the queue at a stop only sees that stop through, as a requeued job does.
         self.goes_on = not (was_queued and self._has_run_begun)
