@@ -183,8 +183,8 @@ class StagerLink:
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
         private = partial(private_view, connection.shared_fd)
-        self._driver.sees_keepers = all(
-            os.path.exists(run.keeper_lock(n)) for n in range(len(run.config.run.keepers))
+        self._driver.sees_keepers = len(run.config.run.keepers) == sum(
+            os.path.exists(run.keeper_lock(n)) for n in run.keepers_in_sight()
         )
         self._driver.connected(self._send, memory, self._device.pins, private)
         return True
