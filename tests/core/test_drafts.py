@@ -1,3 +1,5 @@
+import errno
+import fcntl
 import os
 import subprocess
 import sys
@@ -70,3 +72,17 @@ def test_drafts_that_may_be_in_use_are_left_alone(tmp_path):
     with draft_in(tmp_path) as live:
         export(tmp_path)
         assert {path.name for path in tmp_path.glob(".*")} == {live.name, ".exporting-another-machine@today"}
+
+
+def test_exports_take_turns_where_only_a_file_that_is_open_for_writing_can_be_locked(tmp_path, monkeypatch):
+    locked = []
+
+    def flock_as_on_nfs(descriptor, how):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY:
+            raise OSError(errno.EBADF, "Bad file descriptor")
+        locked.append(Path(os.readlink(f"/proc/self/fd/{descriptor}")).name)
+
+    monkeypatch.setattr(fcntl, "flock", flock_as_on_nfs)
+    (tmp_path / "run.toml").touch()
+    export(tmp_path)
+    assert locked == ["run.toml"]

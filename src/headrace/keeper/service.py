@@ -15,6 +15,7 @@ from pathlib import Path
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.client.patience import LOOK_EVERY_S, RunPatience
+from headrace.core import durable
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.settings.config import check_keeper_hosts
@@ -107,7 +108,7 @@ def run_keeper(
         record_identity(own, index)  # a keeper whose disk is full must still start
         note_home(own.home)
         with suppress(OSError):
-            unused_mark(own, index).unlink()
+            durable.remove(unused_mark(own, index))
         settle(own, index)
         if (draw := run.config.training.held_out_draw) != "digits":
             log.warning(OWN_DRAW, draw)
@@ -156,6 +157,7 @@ def _serve(
         closed_here=closed_here(run),
         place=place_of(own.home),
         store_votes=lambda: member.votes,
+        read_own_member=store.read_own,
         send_view=registrar.answer,
         is_replacement=keeper_addresses(run).was_replaced(index)
         and not has_voted(own, index, registrar.address),
@@ -293,7 +295,7 @@ def _exit_after_a_missed_close(
     """
 
     def look() -> CommitPointer | None:
-        others = (run.keeper_lock(each) for each in range(len(run.config.run.keepers)) if each != index)
+        others = (run.keeper_lock(each) for each in run.keepers_in_sight() if each != index)
         if not (seen := latest_pointer(run)) or seen.close is None:
             return None
         may_reopen = seen.segment == earlier and (seen.close == resume or waited_s < FIRST_READER_S)
@@ -331,7 +333,7 @@ class HighWaterWriter:
         self._run = replace(run, directory=Path(f"/proc/self/fd/{os.open(run.directory, os.O_RDONLY)}"))
         self._index, self._world, self._pointers = index, world, pointers
         self._last, self._due_at = pointers(), 0.0
-        self._serial = max(high_water(run, [index]), self._last[0].serial)
+        self._serial = max(high_water(run, [index]).serial, self._last[0].serial)
         self._look()
 
     def _look(self) -> None:

@@ -15,7 +15,7 @@ from headrace.core.errors import HeadraceError
 from headrace.launch.children import BINDING_VARIABLES
 
 ANSWER_S = 120.0
-HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
+HURRIED_ANSWER_S, GUESSED_LEFT_S, GUESSED_NOTICE_S = 10.0, 120.0, 30
 # What squeue is asked of the job. Its variables cannot be trusted for these, since a job that was submitted
 # from another job inherits all of that one's that Slurm has no reason to overwrite.
 FIELDS = ("ArrayJobID", "ArrayTaskID", "RestartCnt", "NodeList")
@@ -24,8 +24,9 @@ RESOURCE_FIELDS = (
     "cpus-per-tres",
     *(f"tres-per-{x}" for x in ("job", "node", "socket", "task")),
 )
-PREEMPTION_FIELDS = ("PreemptTime", "StartTime", "EndTime")
+PREEMPTION_FIELDS = ("PreemptTime", "StartTime")
 UNSET = "N/A"
+RUNNING = ("RUNNING", "CONFIGURING", "RESIZING", "SIGNALING", "SUSPENDED", "STOPPED")
 # Variables that no step gets. srun would apply the batch script's counts of tasks, and takes its memory from
 # the job without being told. The rest can only be those of a step from which this job was submitted.
 UNWANTED = re.compile(
@@ -34,7 +35,7 @@ UNWANTED = re.compile(
 )
 # What the job asks for each of the simulation's ranks. srun would give Headrace's one task on a node no more.
 FOR_RANKS = re.compile(
-    r"(SLURM|SRUN)_(CPUS_PER_(TASK|GPU)|GPUS(_PER_(TASK|SOCKET|NODE))?|TRES_PER_TASK|(GPU|TRES)_BIND)"
+    r"(SLURM|SRUN)_(CPUS_PER_(TASK|GPU)|GPUS(_PER_(TASK|SOCKET|NODE))?|TRES_PER_TASK|(GPU|TRES)_BIND|EXACT)"
     r"(_(HET|PACK)_GROUP_\d+)?|" + "|".join(BINDING_VARIABLES)
 )
 # The forms of the fields that are read as numbers. A time is in seconds, by SLURM_TIME_FORMAT.
@@ -77,7 +78,7 @@ class Allocation:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
             rows = self._rows("NodeList", *PREEMPTION_FIELDS)
-            self.is_preempted = any(map(preempted_at, rows))
+            self.is_preempted = any(map(has_notice, rows))
             living = {node for row in rows for node in self._expand(row["NodeList"])}
             # Slurm may give a component that has lost all its nodes new ones, on which no step runs.
             self.nodes = [node for node in self.nodes if node in living] or self.nodes
@@ -88,14 +89,19 @@ class Allocation:
 
         The query has a short timeout, since it is made when little is left.
         """
+        fields = "TimeLeft", *PREEMPTION_FIELDS, "EndTime", "Partition", "QOS"
         try:
-            rows = self._rows("TimeLeft", *PREEMPTION_FIELDS, timeout_s=HURRIED_ANSWER_S)
+            rows = self._rows(*fields, timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
-        self.is_preempted = any(map(preempted_at, rows))
+        self.is_preempted = any(map(has_notice, rows))
+        graces = (max(0.0, self._end_of_notice(row) - time.time()) for row in rows if has_notice(row))
         limited = (row["TimeLeft"] for row in rows if row["TimeLeft"] != "UNLIMITED")
-        graces = (max(0.0, at - time.time()) for at in map(preempted_at, rows) if at)
         return min([*map(parse_duration, limited), *graces], default=float("inf"))
+
+    def is_running(self) -> bool:
+        """Not once the job has been cancelled, say, though its processes live on for a while."""
+        return any(row["State"] in RUNNING for row in self._rows("State"))
 
     def submitted_at(self) -> float:
         """The end of the second in which the job was submitted or, if it has been, last requeued."""
@@ -162,11 +168,28 @@ class Allocation:
         return self.requeues < most or self.is_preempted
 
     def requeue(self) -> None:
-        """Put the job back in the queue. Slurm answers by ending this job's processes."""
+        """Put the job back in the queue. Slurm answers by ending this job's processes.
+
+        It does so for a cancelled job too, so ask `is_running` first.
+        """
         self._ask("scontrol", "requeue", self._name)
 
     def cancel(self) -> None:
         self._ask("scancel", self._name)
+
+    def _end_of_notice(self, job: Mapping[str, str]) -> float:
+        """Slurm shows no EndTime for a job with no time limit. Its partition or its QOS has the GraceTime."""
+        if job["EndTime"].isdecimal():
+            return int(job["EndTime"])
+        graces: list[int] = []
+        with suppress(HeadraceError):
+            said = self._ask("scontrol", "show", "partition", job["Partition"], timeout_s=HURRIED_ANSWER_S)
+            graces += map(int, re.findall(r"\bGraceTime=(\d+)", said))
+        with suppress(HeadraceError):  # a site may keep no accounts
+            query = "sacctmgr", "--noheader", "--parsable2", "show", "qos", job["QOS"], "format=GraceTime"
+            said = self._ask(*query, timeout_s=HURRIED_ANSWER_S)
+            graces += map(parse_duration, re.findall(r"(?m)^(?:\d+-)?\d+:\d+:\d+$", said))
+        return int(job["PreemptTime"]) + min(filter(None, graces), default=GUESSED_NOTICE_S)
 
     def _gpu_options(self) -> list[list[str]]:
         """For each component. A step that asks for no GPUs repeats the job's request.
@@ -248,12 +271,10 @@ def inherited_prefixes(env: Mapping[str, str], job: Mapping[str, str]) -> Iterat
         yield from ("SLURM_STEP", "SLURM_CPU_BIND", "SLURM_MEM_BIND")
 
 
-def preempted_at(job: Mapping[str, str]) -> int:
-    """When a job that has had notice is to end, or 0. One from before a requeue does not count."""
-    if not all(job[field].isdecimal() for field in PREEMPTION_FIELDS):
-        return 0
-    notice, start, end = (int(job[field]) for field in PREEMPTION_FIELDS)
-    return end if notice >= start else 0
+def has_notice(job: Mapping[str, str]) -> bool:
+    """Of a preemption. One from before a requeue does not count."""
+    notice, start = (job[field] for field in PREEMPTION_FIELDS)
+    return notice.isdecimal() and start.isdecimal() and int(notice) >= int(start)
 
 
 def gpus_on_every_node(details: str, job: str) -> int:

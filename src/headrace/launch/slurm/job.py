@@ -25,7 +25,7 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.client.close_detector import committed_on_disk, phase_on_disk
+from headrace.client.close_detector import committed_on_disk, is_phase_unknown, phase_on_disk
 from headrace.client.exits import (
     EXITS_FILE,
     LAUNCHER_LOCK,
@@ -146,7 +146,7 @@ class NewJob:
         self._id = allocation.id
         self._submitted_at = allocation.submitted_at()
         self._stop_asked_at = stop_asked_at(run.directory)
-        self._has_run_begun = phase_on_disk(run) is not None
+        self._has_run_begun = phase_on_disk(run) is not None or is_phase_unknown(run)
         was_queued = self._id not in handed_on(run).jobs and is_stop_asked(run.directory, self._submitted_at)
         # One that was in the queue at a stop only sees that stop through, as a requeued job does.
         self.goes_on = not (was_queued and self._has_run_begun)
@@ -359,6 +359,9 @@ class SlurmJob(JobShell, Launcher):
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
         return bool(self.lifecycle.seen.status) and self.launch_simulation(self.run, member, restarts)
 
+    def dismiss_trainers(self) -> None:
+        self._nodes.interrupt_trainers()
+
     def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
         if isinstance(effect, Regroup):
             end_steps([self._nodes])
@@ -424,9 +427,14 @@ class SlurmJob(JobShell, Launcher):
     def _breakdown(self) -> str:
         if not self._placement.has_most_keepers(self._allocation.nodes):
             return "Most keepers' nodes have failed."
-        if self._nodes.code is not None and not self._has_closed:
-            return f"Headrace's step has ended early.\n{self._nodes.child.tail()}\n"
-        return ""
+        if self._nodes.code is None or self._has_closed:
+            return ""
+        tail, lifecycle = self._nodes.child.tail(), self.lifecycle
+        if lifecycle.stage is LaunchStage.STARTING and not (self._nodes.has_begun or self._warnings):
+            nodes = len(self._allocation.nodes)
+            if len(self._allocation.living_nodes()) == nodes:  # so other nodes would do no better
+                raise HeadraceError(f"srun has started Headrace on no node: fix what it says.\n{tail}")
+        return f"Headrace's step has ended early.\n{tail}\n"
 
     def _check_is_led(self) -> None:
         if not self.lifecycle.seen.status:
