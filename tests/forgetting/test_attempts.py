@@ -6,7 +6,7 @@ import pytest
 from msgspec import msgpack
 
 from headrace.client.forget_orders import Life, plan_to_forget
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.samples import PutId
 from headrace.core.stored.forgetting import (
     Forgetting,
@@ -44,10 +44,14 @@ def unsure(book):
 @pytest.mark.parametrize(
     ("earlier", "own", "later"),
     [
-        (Attempt(1, 900), Attempt(2, 500), Attempt(3, 100)),  # numbers count, whatever the clocks say
-        (Attempt(0, 100), Attempt(0, 500), Attempt(0, 900)),
-        (Attempt(7, 100), Attempt(7, 500), Attempt(7, 900)),
-        (Attempt(7, 100), Attempt(0, 500), Attempt(3, 900)),
+        (
+            RankAttempt(1, 900),
+            RankAttempt(2, 500),
+            RankAttempt(3, 100),
+        ),  # numbers count, whatever the clocks say
+        (RankAttempt(0, 100), RankAttempt(0, 500), RankAttempt(0, 900)),
+        (RankAttempt(7, 100), RankAttempt(7, 500), RankAttempt(7, 900)),
+        (RankAttempt(7, 100), RankAttempt(0, 500), RankAttempt(3, 900)),
     ],
 )
 def test_a_call_covers_its_ranks_past_even_if_nobody_has_heard_of_it_and_not_its_future(earlier, own, later):
@@ -73,7 +77,7 @@ def test_random_histories_agree_with_a_list_of_puts(seed, numbers):
         for rank in ranks:
             if deed == "open":
                 starts[rank] += 1
-                attempts[rank] = Attempt(
+                attempts[rank] = RankAttempt(
                     {"rising": starts[rank], "none": 0, "equal": 5}[numbers], next(clock)
                 )
                 opens(book, rank, attempts[rank])
@@ -102,7 +106,9 @@ def test_the_state_is_small_with_32768_ranks_that_forget_at_their_1000th_start(i
     book = log_state.forgetting
     for start in range(1, 1001):
         ranks = everyone if start == 1000 else everyone[:8]
-        attempts = [(rank, Attempt(start * is_numbered, start * 10**9 + rank * 37 % 1000)) for rank in ranks]
+        attempts = [
+            (rank, RankAttempt(start * is_numbered, start * 10**9 + rank * 37 % 1000)) for rank in ranks
+        ]
         book.enter(LifeNews(openings=attempts), 1)
         made = [Recanted(rank, 1, 100 * start, EVER, -1, attempt) for rank, attempt in attempts]
         book.enter(LifeNews(recanted=made), 1)
@@ -111,48 +117,50 @@ def test_the_state_is_small_with_32768_ranks_that_forget_at_their_1000th_start(i
             book.obey(Forgetting(100 * start, EVER, b"", pack_ranks(everyone), earliest, latest, True), 1)
     assert len(book.orders) == 1000 and len(log_state.pack()[FORGETTING_KEY]) < 100_000
     assert not unsure(book) and book.figures()["forgotten_steps"] == [[100, EVER]]
-    assert gone(book.orders, 32767, Attempt(500 * is_numbered, 500 * 10**9), steps=[50099, 50100]) == [50100]
+    assert gone(book.orders, 32767, RankAttempt(500 * is_numbered, 500 * 10**9), steps=[50099, 50100]) == [
+        50100
+    ]
     assert len(list(ForgottenSteps(book.orders)._near(50000, 50000))) <= 3
 
 
 def test_a_repeated_call_makes_no_edition_and_a_later_one_replaces_it():
     book = ForgettingBook()
     for start in 1, 2, 3:
-        opens(book, 0, Attempt(start))
-        calls(book, 0, Attempt(start))
+        opens(book, 0, RankAttempt(start))
+        calls(book, 0, RankAttempt(start))
         edition = book.edition
-        calls(book, 0, Attempt(start))
-        calls(book, 0, Attempt(1))
+        calls(book, 0, RankAttempt(start))
+        calls(book, 0, RankAttempt(1))
         assert (book.edition, len(book.orders)) == (edition, 1)
 
 
 def test_steps_are_unsure_until_every_ranks_call_has_come():
     book = ForgettingBook()
     for rank in range(4):
-        opens(book, rank, Attempt(1, rank))
+        opens(book, rank, RankAttempt(1, rank))
     for rewinds in range(2):  # the same steps blow up twice
-        calls(book, 2, Attempt(1, 2, rewinds), size=2)
+        calls(book, 2, RankAttempt(1, 2, rewinds), size=2)
         assert unsure(book) == [(1, 10, 14)]
-        calls(book, 3, Attempt(1, 3, rewinds), size=2)
-        calls(book, 3, Attempt(1, 3, rewinds), size=2)  # a feeder's heir reads it again
+        calls(book, 3, RankAttempt(1, 3, rewinds), size=2)
+        calls(book, 3, RankAttempt(1, 3, rewinds), size=2)  # a feeder's heir reads it again
         assert unsure(book) == []
 
 
 @pytest.mark.parametrize(
     ("own", "rank", "late", "is_unsure"),
     [
-        (2, 0, Attempt(1, 900), False),  # the call has reached it all the same
-        (2, 1, Attempt(1, 900), True),
-        (2, 1, Attempt(2, 900), True),
-        (2, 1, Attempt(3, 100), False),
-        (0, 1, Attempt(0, 100), True),
-        (0, 0, Attempt(0, 900), False),  # a restart by hand
-        (0, 1, Attempt(0, 900), False),
+        (2, 0, RankAttempt(1, 900), False),  # the call has reached it all the same
+        (2, 1, RankAttempt(1, 900), True),
+        (2, 1, RankAttempt(2, 900), True),
+        (2, 1, RankAttempt(3, 100), False),
+        (0, 1, RankAttempt(0, 100), True),
+        (0, 0, RankAttempt(0, 900), False),  # a restart by hand
+        (0, 1, RankAttempt(0, 900), False),
     ],
 )
 def test_a_rank_that_is_heard_of_after_a_call_is_awaited_unless_it_came_later(own, rank, late, is_unsure):
-    opens(book := ForgettingBook(), 0, Attempt(own, 500))
-    calls(book, 0, Attempt(own, 500))
+    opens(book := ForgettingBook(), 0, RankAttempt(own, 500))
+    calls(book, 0, RankAttempt(own, 500))
     opens(book, rank, late)
     assert bool(unsure(book)) == is_unsure
 
@@ -161,8 +169,8 @@ def test_a_rank_that_is_heard_of_after_a_call_is_awaited_unless_it_came_later(ow
 def test_a_call_that_may_have_missed_is_unsure_until_the_command_is_given(why, monkeypatch):
     if why == "no room":
         monkeypatch.setattr(forgetting, "MOST_BYTES", 0)
-    opens(book := ForgettingBook(), 0, Attempt(0, 500))
-    opens(book, 0, own := Attempt(0, 900 if why == "no room" else 100))
+    opens(book := ForgettingBook(), 0, RankAttempt(0, 500))
+    opens(book, 0, own := RankAttempt(0, 900 if why == "no room" else 100))
     calls(book, 0, own)
     book.calls.note_reopening()
     assert describe_unsure(book.figures()) == [("10 to 14", "`headrace forget RUN_DIR --steps 10-14`")]
@@ -175,9 +183,9 @@ def test_a_call_that_may_have_missed_is_unsure_until_the_command_is_given(why, m
 def test_status_lists_no_step_that_was_not_named_and_counts_what_it_leaves_out():
     book = ForgettingBook()
     for rank in 0, 1:
-        opens(book, rank, Attempt(1))
+        opens(book, rank, RankAttempt(1))
     for step in range(5, 4000, 10):
-        calls(book, 0, Attempt(1), step, step, step)
+        calls(book, 0, RankAttempt(1), step, step, step)
     status = book.figures()
     assert status["forgotten_steps"] == [[step, step] for step in range(1445, 4000, 10)]
     assert describe_listed(status).endswith("3995, and 144 earlier ranges")
@@ -220,7 +228,7 @@ ALL, NONE = range(20, 41), ()
 def test_only_steps_that_were_repeated_are_spared(naming, current, spared, lives):
     def attempt(rank, start):
         opened_us = 100 * (10 - start if naming == "wrong clocks" else start) + rank
-        return None if naming == "format 8" else Attempt(start * (naming == "numbers"), opened_us)
+        return None if naming == "format 8" else RankAttempt(start * (naming == "numbers"), opened_us)
 
     known = [Life(rank, 10 * start, a, b, attempt(rank, start), start) for rank, start, a, b, _ in lives]
     plan = plan_to_forget(known, 20, 40, current)
@@ -231,7 +239,7 @@ def test_only_steps_that_were_repeated_are_spared(naming, current, spared, lives
 def test_a_rank_that_the_last_start_lacks_has_no_repeat():
     starts = {1: (4, 0, 45), 2: (4, 15, 45), 3: (2, 15, 90)}
     lives = [
-        Life(rank, start, began, reached, Attempt(start, rank), start, start == (3 if rank < 2 else 2))
+        Life(rank, start, began, reached, RankAttempt(start, rank), start, start == (3 if rank < 2 else 2))
         for start, (ranks, began, reached) in starts.items()
         for rank in range(ranks)
     ]
@@ -243,9 +251,9 @@ def test_a_rank_that_the_last_start_lacks_has_no_repeat():
 def test_a_note_of_a_call_speaks_only_for_its_rank():
     book = ForgettingBook()
     for rank in range(3):
-        opens(book, rank, Attempt(2))
-    calls(book, 0, Attempt(2))
+        opens(book, rank, RankAttempt(2))
+    calls(book, 0, RankAttempt(2))
     for rank, start, is_unsure in (0, 2, True), (1, 2, True), (2, 1, True), (2, 2, False):
-        for order in forgetting.orders_of([Recanted(rank, 1, 10, 14, 14, Attempt(start))]):
+        for order in forgetting.orders_of([Recanted(rank, 1, 10, 14, 14, RankAttempt(start))]):
             book.obey(order, 2)
         assert bool(unsure(book)) == is_unsure

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.settings.config import Config, SimulationSettings
 from headrace.core.settings.run import Run
 from headrace.core.stored.forget_notes import write_note
@@ -71,10 +71,10 @@ def test_a_member_is_not_run_again_for_steps_that_are_forgotten(tmp_path, is_for
         settings = {"keepers": keepers, "seed": SEED, "id": 0}
         create_run(tmp_path, {"run": settings, "simulation": {"ranks": 1, "ranks_per_member": 1}})
         run, book, lost = Run.open(tmp_path), Book(), span(0, 6)
-        book.write(FEEDER, RankOpened(0, 7, Attempt(1)), Dropped(lost, Reason.ROLLED_BACK))
+        book.write(FEEDER, RankOpened(0, 7, RankAttempt(1)), Dropped(lost, Reason.ROLLED_BACK))
         book.write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())
         book.turn(Phase.CLOSED).store(run.keeper_directory(0))
         (tmp_path / FINISHED_FILE).write_text("0 0\n")
         step = lost.put.step + (not is_forgotten)
-        write_note(tmp_path, Forgetting(step, step, b"", pack_ranks([0]), Attempt(2)))
+        write_note(tmp_path, Forgetting(step, step, b"", pack_ranks([0]), RankAttempt(2)))
         assert MemberQueue(run, 1).to_run == ([] if is_forgotten else [0])

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
@@ -56,7 +56,7 @@ class Truth:
     def __init__(self, world: World, spec: ModelSpec, platters: list[Platter]) -> None:
         self._world, self.spec, self.platters = world, spec, platters
         self.puts: dict[PutId, Put] = {}
-        self.attempts: dict[int, Attempt] = {}  # by incarnation
+        self.attempts: dict[int, RankAttempt] = {}  # by incarnation
         self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
         self.notes: defaultdict[str, list[Started]] = defaultdict(list)  # that ranks left, by machine
         self.longest_block_s = 0.0

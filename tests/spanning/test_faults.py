@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace as replace_in
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.census import misfit
 from headrace.core.messages import LentPieces, WantMorePieces, WantPieces
 from headrace.core.settings.config import Config, SimulationSettings, TrainingSettings
@@ -313,7 +313,7 @@ def test_a_run_that_is_attached_late_learns_of_the_start_so_that_a_later_one_can
     play.steps(range(3, 6))
     other.sources[0].steer(1.0, False)
     other.sources[0].read()
-    assert other.event_buffer.lives.openings == [(0, Attempt(1))]
+    assert other.event_buffer.lives.openings == [(0, RankAttempt(1))]
 
 
 def test_a_feeder_that_must_give_up_a_ring_frees_all_of_it_and_its_borrowers_are_told():

@@ -9,7 +9,7 @@ from functools import cmp_to_key
 from itertools import pairwise
 from typing import NamedTuple
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.stored.eras import Steps
 from headrace.core.stored.forgetting import Forgetting, pack_ranks
 
@@ -21,18 +21,18 @@ class Life(NamedTuple):
     incarnation: int
     began: int  # its first step
     reached: int  # and its last
-    attempt: Attempt | None = None
+    attempt: RankAttempt | None = None
     began_by: int = 0  # a segment
     is_final: bool = False  # it has ended, and its rank has had no later one
 
 
-class Plan(NamedTuple):
+class ForgetPlan(NamedTuple):
     orders: list[Forgetting]
     spared_steps: Steps | None
     spared_ranks: list[int]
 
 
-def plan_to_forget(lives: Sequence[Life], first: int, last: int, current: bool) -> Plan:
+def plan_to_forget(lives: Sequence[Life], first: int, last: int, current: bool) -> ForgetPlan:
     """`lives` are one member's. Each rank's are in the order that the ledger has worked out."""
     by_rank: dict[int, list[Life]] = {}
     for life in lives:
@@ -44,11 +44,11 @@ def plan_to_forget(lives: Sequence[Life], first: int, last: int, current: bool) 
     gone = [own[:-1] if own[0].rank in spared else own for own in named]
     orders = list(_orders(first, last, gone, by_rank))
     if not spared:
-        return Plan(orders, None, [])
+        return ForgetPlan(orders, None, [])
     if reach < (put_to := min(last, max(life.reached for life in spared.values()))):
         orders += _orders(reach + 1, put_to, [[life] for life in spared.values()], by_rank)
     steps = max(first, min(life.began for life in spared.values())), min(reach, put_to)
-    return Plan(orders, steps if steps[0] <= steps[1] else None, sorted(spared))
+    return ForgetPlan(orders, steps if steps[0] <= steps[1] else None, sorted(spared))
 
 
 def _in_order(own: list[Life]) -> list[Life]:
@@ -107,7 +107,7 @@ def _orders(
     """For those steps of each rank's lives, up to its last in `gone`."""
     if listed := [(e.rank, e.incarnation, e.incarnation) for own in gone for e in own if not e.attempt]:
         yield Forgetting.of(first, last, listed)
-    alike: dict[tuple[int, int], list[tuple[Attempt, int]]] = {}
+    alike: dict[tuple[int, int], list[tuple[RankAttempt, int]]] = {}
     for own in gone:
         if attempts := [life.attempt for life in own if life.attempt]:
             before = attempts[-1].successor
@@ -119,10 +119,10 @@ def _orders(
 
 
 def _opened_together(
-    ranks: list[tuple[Attempt, int]], by_rank: dict[int, list[Life]]
-) -> list[list[tuple[Attempt, int]]]:
+    ranks: list[tuple[RankAttempt, int]], by_rank: dict[int, list[Life]]
+) -> list[list[tuple[RankAttempt, int]]]:
     """In order of time, cut wherever some rank would otherwise have opened twice."""
-    groups: list[list[tuple[Attempt, int]]] = []
+    groups: list[list[tuple[RankAttempt, int]]] = []
     until_us = -math.inf
     for attempt, rank in sorted(ranks, key=lambda each: each[0].opened_us):
         others = (life.attempt for life in by_rank[rank] if life.attempt)

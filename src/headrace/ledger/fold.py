@@ -19,7 +19,7 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.samples import PutId
@@ -52,7 +52,7 @@ class Incarnation(Struct, array_like=True, gc=False):
     noted: str | None = None  # how it ended, by its own note. Unlike `closed`, this vouches for no records.
     tapped_at: int | None = None  # the first step that an attached run was offered
     missed_from: int | None = None  # see records.Missed
-    attempt: Attempt | None = None  # as in records.RankOpened
+    attempt: RankAttempt | None = None  # as in records.RankOpened
 
     @property
     def ending(self) -> str | None:

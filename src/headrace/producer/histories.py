@@ -13,7 +13,7 @@ from collections.abc import Hashable
 COUNTERS, COUNTER_BITS = 61, 16  # steps share the counters
 
 
-class History:
+class KindHistory:
     def __init__(self) -> None:
         self.name = 0  # for the first
         self.step = -1  # the kind's latest
@@ -44,8 +44,8 @@ class History:
         self.step, self._refused, self._is_taken = step, None, False
 
 
-Histories = defaultdict[str, History]  # by kind
-_of_process: defaultdict[Hashable, Histories] = defaultdict(lambda: defaultdict(History))
+Histories = defaultdict[str, KindHistory]  # by kind
+_of_process: defaultdict[Hashable, Histories] = defaultdict(lambda: defaultdict(KindHistory))
 
 
 def histories_of(rank: Hashable) -> Histories:

@@ -57,7 +57,7 @@ from headrace.core.settings.config import Config
 from headrace.core.stored.records import Reason
 from headrace.producer.copier import Copier
 from headrace.producer.draws import Draws, KindDraws
-from headrace.producer.histories import Histories, History
+from headrace.producer.histories import Histories, KindHistory
 from headrace.producer.outline import Outline
 from headrace.producer.whole import Whole
 from headrace.ring import anchors
@@ -101,7 +101,7 @@ class BoxCopier:
         self._seed, self._member = config.run.seed, config.simulation.member_of(rank)
         self._writer, self._copier, self._draws = writer, copier, draws
         self._kinds: defaultdict[str, _KindSoFar] = defaultdict(_KindSoFar)
-        self.histories: Histories = defaultdict(History)
+        self.histories: Histories = defaultdict(KindHistory)
 
     def has_put(self, kind: str, incarnation: int, step: int) -> bool:
         so_far = self._kinds.get(kind)

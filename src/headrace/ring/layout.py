@@ -11,7 +11,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 import xxhash
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Bytes
 from headrace.core.native import atomics
 from headrace.core.stored.records import Reason
@@ -237,11 +237,11 @@ class Ring:
         return kind(*layout.unpack(body)) if self.get(slot, CHECK) == _check(body, serial) else None
 
 
-def attempt_of(header: atomics.Words[int], incarnation: int) -> Attempt:
+def attempt_of(header: atomics.Words[int], incarnation: int) -> RankAttempt:
     """A rewind adds 1 to the incarnation. A word that makes no sense counts as 0."""
     words = header[START], header[OPENED_US], incarnation - header[FIRST_INCARNATION]
     limits = MAX_START, 1 << 61, 1 << 61
-    return Attempt(*(word * (0 <= word <= most) for word, most in zip(words, limits, strict=True)))
+    return RankAttempt(*(word * (0 <= word <= most) for word, most in zip(words, limits, strict=True)))
 
 
 def count_unread(buffer: Any) -> tuple[int, list[TallyEntry]]:

@@ -8,7 +8,7 @@ from functools import partial
 from itertools import takewhile
 from typing import Any, Literal, NamedTuple, Protocol
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Bytes, checksum
 from headrace.core.native import atomics
 from headrace.core.samples import MAX_COUNT
@@ -77,7 +77,7 @@ class RingReader:
         self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
         self.predecessor = 0
         self.has_read = False
-        self._attempt = 0, Attempt()  # the last that was asked for, with its incarnation
+        self._attempt = 0, RankAttempt()  # the last that was asked for, with its incarnation
         self.capacity_bytes = len(self._ring.data)
         self._read = self._top = 0
         self._trimmed_bytes: int | None = None
@@ -323,7 +323,7 @@ class RingReader:
     def start_number(self) -> int:
         return number if 0 <= (number := self._header[ring.START]) <= ring.MAX_START else 0
 
-    def attempt_of(self, incarnation: int) -> Attempt:
+    def attempt_of(self, incarnation: int) -> RankAttempt:
         if incarnation != self._attempt[0]:
             self._attempt = incarnation, ring.attempt_of(self._header, incarnation)
         return self._attempt[1]

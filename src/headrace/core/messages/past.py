@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
@@ -26,7 +26,7 @@ class Label(Struct, frozen=True, array_like=True):
     # era: stagers may have had unequal parts of it, and each gives the same bytes.
     worth: Amount = 1.0
     load: Amount = 0.0  # how many were offered for each that was kept at that time: see replay_weights.py
-    attempt: Attempt | None = None  # format 8 does not say
+    attempt: RankAttempt | None = None  # format 8 does not say
 
 
 class WantPast(Message):

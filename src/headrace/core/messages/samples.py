@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.bounds import Amount, Chance, Int31, Natural, Weight
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
@@ -71,7 +71,7 @@ class Block(Cargo):
     # In a handover, if its put is a suspect: the samples whose trials it has failed, by their priorities.
     failed: Annotated[tuple[Natural, ...], Meta(max_length=FATAL_TRIALS)] | None = None
     weight: Weight = 1  # that the simulation gave its samples
-    attempt: Attempt | None = None
+    attempt: RankAttempt | None = None
 
 
 class Taken(Message):

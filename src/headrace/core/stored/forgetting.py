@@ -17,7 +17,7 @@ import numpy as np
 from msgspec import Struct
 from pyroaring import BitMap, FrozenBitMap
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.bounds import Int31, Natural, Step
 from headrace.core.columns import parse_schema
 from headrace.core.samples import PutId
@@ -49,7 +49,7 @@ class Forgetting(Struct, frozen=True, array_like=True, gc=False):
     ranks: bytes = NO_RANKS
     # The ranks opened their Producers at different times, from this attempt's to `opened_by_us`. None opened
     # twice in between, so the time tells which of each one's Producers is meant.
-    before: Attempt = Attempt()
+    before: RankAttempt = RankAttempt()
     opened_by_us: Natural = 0
     is_call: bool = False  # the simulation's, so it holds for attached runs too
 
@@ -67,7 +67,7 @@ class Forgetting(Struct, frozen=True, array_like=True, gc=False):
         lives: list[Lives] = np.frombuffer(self.packed, LIFE).tolist()
         return lives
 
-    def covers(self, attempt: Attempt | None) -> bool:
+    def covers(self, attempt: RankAttempt | None) -> bool:
         before = self.before
         if attempt is None or attempt.precedes(before):
             return True
@@ -102,7 +102,7 @@ class Recanted(Struct, frozen=True, array_like=True, gc=False):
     first: Step
     last: Step
     step: int  # the last that this incarnation had put by then, or -1
-    attempt: Attempt | None = None  # that incarnation's. Format 8 does not say.
+    attempt: RankAttempt | None = None  # that incarnation's. Format 8 does not say.
 
     def orders(self) -> list[Forgetting]:
         """The caller's own attempt may yet put the steps beyond its last, and soundly."""
@@ -123,7 +123,7 @@ class LifeNews(Struct, array_like=True, gc=False):
     began: list[Began] = []
     recanted: list[Recanted] = []
     reach: Natural = 0  # the most steps from a sample's first state to its last
-    openings: list[tuple[Int31, Attempt]] = []  # ranks, each with the first attempt of a Producer
+    openings: list[tuple[Int31, RankAttempt]] = []  # ranks, each with the first attempt of a Producer
 
 
 class Forgot(Struct, frozen=True, array_like=True, gc=False):
@@ -165,11 +165,11 @@ class ForgottenSteps:
         for order in sorted(orders, key=_first_step):
             self._by_length.setdefault(1 << (order.last - order.first).bit_length(), []).append(order)
 
-    def has(self, put: PutId, attempt: Attempt | None, schema: bytes) -> bool:
+    def has(self, put: PutId, attempt: RankAttempt | None, schema: bytes) -> bool:
         """Whether any state of that put's samples is forgotten, targets included."""
         return bool(self._by_length) and self.has_window(put, attempt, *window_of(schema))
 
-    def has_window(self, put: PutId, attempt: Attempt | None, apart: int, targets: int) -> bool:
+    def has_window(self, put: PutId, attempt: RankAttempt | None, apart: int, targets: int) -> bool:
         for order in self._near(put.step, put.step + apart * targets):
             to_first = max(0, -((put.step - order.first) // apart))
             if put.step + to_first * apart <= order.last and _names(order, put, attempt):
@@ -187,7 +187,7 @@ def _first_step(order: Forgetting) -> int:
     return order.first
 
 
-def _names(order: Forgetting, put: PutId, attempt: Attempt | None) -> bool:
+def _names(order: Forgetting, put: PutId, attempt: RankAttempt | None) -> bool:
     if order.packed:
         return any(lo <= put.incarnation <= hi for lo, hi in _lives_by_rank(order.packed).get(put.rank, ()))
     return order.covers(attempt) and put.rank in unpack_ranks(order.ranks)

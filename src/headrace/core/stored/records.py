@@ -17,7 +17,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally, Weight
 from headrace.core.monitoring.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
 from headrace.core.samples import MAX_COUNT, PutId, Span
@@ -215,7 +215,7 @@ def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:
 class RankOpened(Record):
     rank: int
     incarnation: int
-    attempt: Attempt | None = None  # format 8 does not say
+    attempt: RankAttempt | None = None  # format 8 does not say
 
 
 class RankClosed(Record):

@@ -10,7 +10,7 @@ from typing import Any
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.stored.forgetting import NO_RANKS, Forgetting, Recanted, pack_ranks, unpack_ranks
 
 MOST_CALLS = 256  # ranges of steps that are watched. The sure ones make room first.
@@ -27,17 +27,17 @@ class ForgetCalls(Struct, array_like=True):
     callers: bytes
     awaited: bytes  # the other ranks that have had a start
     has_missed: bool  # one of the calls was not carried out
-    opened_us: int = 0  # the first caller's, as in Attempt
+    opened_us: int = 0  # the first caller's, as in RankAttempt
     rewinds: int = 0  # likewise
 
     @property
     def is_sure(self) -> bool:
         return not self.has_missed and self.awaited == NO_RANKS
 
-    def may_concern(self, attempt: Attempt) -> bool:
+    def may_concern(self, attempt: RankAttempt) -> bool:
         """Whether a rank that begins with this attempt may have had to call too."""
         is_same_start = 0 < self.number == attempt.start
-        return is_same_start or not Attempt(self.number, self.opened_us).precedes(attempt)
+        return is_same_start or not RankAttempt(self.number, self.opened_us).precedes(attempt)
 
     def is_helped_by(self, order: Forgetting) -> bool:
         """A command speaks for all ranks. Calls from notes or from another run speak for their own."""
@@ -56,7 +56,7 @@ class CallBook(Struct, array_like=True):
     lacks_starts: bool = False  # only for the calls of format 8: see former_calls.py
     unlisted: int = 0  # unsure ones that have made room for later ones
 
-    def note_starts(self, starts: list[tuple[int, Attempt]]) -> None:
+    def note_starts(self, starts: list[tuple[int, RankAttempt]]) -> None:
         """Each is a rank, with the first attempt of a Producer."""
         known = BitMap.deserialize(self.ranks)
         if starts := [each for each in starts if each[0] not in known]:
@@ -90,7 +90,7 @@ class CallBook(Struct, array_like=True):
             oldest = next((at for at, each in enumerate(self.calls) if each.is_sure), 0)
             self.unlisted += not self.calls.pop(oldest).is_sure
         ranks = (0, 1 << 31) if member is None else (member * size, (member + 1) * size)
-        awaited, attempt = BitMap.deserialize(self.ranks), call.attempt or Attempt()
+        awaited, attempt = BitMap.deserialize(self.ranks), call.attempt or RankAttempt()
         awaited.remove_range(0, ranks[0])
         awaited.remove_range(ranks[1], 1 << 32)
         counts = NO_RANKS, pack_ranks(awaited), False, attempt.opened_us, attempt.rewinds

@@ -11,7 +11,7 @@ from typing import Any
 from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import checksum
 from headrace.core.stored.eras import MOST_RANGES, united
 from headrace.core.stored.forgetting import Forgetting, LifeNews, Recanted, pack_ranks, unpack_ranks
@@ -97,7 +97,7 @@ class ForgettingBook(Struct, array_like=True):
         """`size` is the ranks of a member, in an ensemble."""
         if news.starts:
             self.starts = with_starts(self.starts, news.starts)
-            self.calls.note_starts([(rank, Attempt(number)) for rank, _, number in news.starts])
+            self.calls.note_starts([(rank, RankAttempt(number)) for rank, _, number in news.starts])
         if news.openings:
             self.starts = b""
             self.calls.note_starts(news.openings)
@@ -182,10 +182,10 @@ class ForgettingBook(Struct, array_like=True):
 
 def orders_of(calls: Iterable[Recanted]) -> list[Forgetting]:
     """For calls that are known only from notes."""
-    book, calls = ForgettingBook(), sorted(calls, key=lambda call: (call.attempt or Attempt()).opened_us)
-    known = set[tuple[int, Attempt]]()
+    book, calls = ForgettingBook(), sorted(calls, key=lambda call: (call.attempt or RankAttempt()).opened_us)
+    known = set[tuple[int, RankAttempt]]()
     for call in calls:
-        opening = call.rank, replace(call.attempt or Attempt(), rewinds=0)
+        opening = call.rank, replace(call.attempt or RankAttempt(), rewinds=0)
         book.enter(LifeNews(recanted=[call], openings=[] if opening in known else [opening]), 0)
         known.add(opening)
     return book.orders

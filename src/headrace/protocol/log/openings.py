@@ -8,7 +8,7 @@ may have no number. So for each number the leader keeps the time since which no 
 from msgspec import Struct
 from pyroaring import BitMap
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.stored.forgetting import NO_RANKS, pack_ranks
 
 MOST_NUMBERS = 16  # the latest. The calls of an older start each get an order of their own.
@@ -27,7 +27,7 @@ class Wave(Struct, array_like=True):
 class Openings(Struct, array_like=True):
     waves: dict[int, Wave] = {}  # by HEADRACE_START
 
-    def note(self, rank: int, attempt: Attempt) -> None:
+    def note(self, rank: int, attempt: RankAttempt) -> None:
         wave = self.waves[attempt.start] = self.waves.pop(attempt.start, Wave())
         if rank in (ranks := BitMap.deserialize(wave.ranks)):
             wave.is_disordered |= attempt.opened_us < wave.earliest_us
@@ -38,12 +38,12 @@ class Openings(Struct, array_like=True):
         if len(self.waves) > MOST_NUMBERS:
             del self.waves[next(iter(self.waves))]
 
-    def may_miss(self, caller: Attempt) -> bool:
+    def may_miss(self, caller: RankAttempt) -> bool:
         """Whether it may have come after attempts that it seems to precede."""
         wave = self.waves.get(caller.start)
         return wave is not None and wave.is_disordered and caller.opened_us <= wave.after_us
 
-    def are_together(self, one: Attempt, other: Attempt) -> bool:
+    def are_together(self, one: RankAttempt, other: RankAttempt) -> bool:
         """Whether no rank has opened twice from the one to the other."""
         wave = self.waves.get(one.start) if one.start == other.start else None
         return wave is not None and min(one.opened_us, other.opened_us) > wave.after_us

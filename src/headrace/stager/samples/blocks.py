@@ -5,7 +5,7 @@ from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Columns
 from headrace.core.host import Memory
 from headrace.core.messages import Part
@@ -49,7 +49,7 @@ class StoredBlock:
     is_bequeathed: bool = False  # the original, from a stager that has ended
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py
-    attempt: Attempt | None = None  # only a sample that was saved in format 8 or earlier has none
+    attempt: RankAttempt | None = None  # only a sample that was saved in format 8 or earlier has none
 
     def is_in(self, steps: ForgottenSteps) -> bool:
         return steps.has(self.span.put, self.attempt, self.columns.schema)

@@ -23,7 +23,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
@@ -163,7 +163,7 @@ class EvalBuffer:
         return lent is not None and lent.is_void and lent.version >= session.replica.version
 
     def claim(
-        self, span: Span, columns: Columns, chance: float = 1.0, attempt: Attempt | None = None
+        self, span: Span, columns: Columns, chance: float = 1.0, attempt: RankAttempt | None = None
     ) -> bool:
         """Take the block if it is held out, and say whether it was."""
         if span.put not in self._holdout:

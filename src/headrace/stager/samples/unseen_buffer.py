@@ -16,7 +16,7 @@ from random import Random
 
 import numpy as np
 
-from headrace.core.attempts import Attempt
+from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Columns
 from headrace.core.messages.samples import Death
 from headrace.core.samples import PutId, Span
@@ -109,7 +109,7 @@ class UnseenBuffer:
         chance: float = 1.0,
         died: tuple[Death, ...] = (),
         put_weight: int = 1,
-        attempt: Attempt | None = None,
+        attempt: RankAttempt | None = None,
     ) -> None:
         put, random = span.put, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind) * put_weight
