@@ -29,7 +29,7 @@ MESSAGES = {
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
     9: "e4bb0f771f20678d",
-    10: "62efab67a9e0718c",
+    10: "f209fdf2797ccbc6",
 }
 
 RECORDS = {
@@ -39,7 +39,7 @@ RECORDS = {
     6: "9d1e23397c767302",
     7: "e9b6f03eba5084cc",
     8: "3bd83c4102efc863",
-    9: "ed50851ae5e594bd",
+    9: "ec7d6326c843ad94",
 }
 
 
