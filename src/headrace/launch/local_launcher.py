@@ -8,6 +8,7 @@ them in a namespace.
 import logging
 import math
 import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -15,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from headrace.client.close_detector import is_phase_unknown
 from headrace.core.messages import Ask
 from headrace.core.settings.attachments import on_one_stream
 from headrace.core.settings.memory_budget import ring_bytes
@@ -70,7 +72,7 @@ class LocalLauncher(Launcher):
         self.attachment = attachment
         patience_s = math.inf if attachment else 0.0  # it holds no nodes, and somebody is at its terminal
         rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S, successor_s=patience_s)
-        self.has_crashed = launch.phase is Phase.RUNNING
+        self.has_crashed = launch.phase is Phase.RUNNING or is_phase_unknown(launch.run)
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
         threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (team_size(spec.training) - 1))
@@ -194,6 +196,15 @@ class LocalLauncher(Launcher):
         self.is_over.wait()
         return child
 
+    def close_at_signal(self) -> None:
+        """Commit, save and close. A second signal raises, and leaves the run as after a crash."""
+        if not self.is_over.is_set():
+            log.warning("Committing and closing the run. Another Ctrl-C or SIGTERM ends it at once.")
+            self.launch.record.note(is_interrupted=True)
+            has_state = self.launch.has_trained() or bool(live_status(self.run))
+            self._asked = CloseEarly(has_state=has_state, is_interrupt=True)
+            self.is_over.wait()
+
     def look(self) -> LaunchSeen:
         self._trainers.tend()
         exits, stage = self._simulations_exits(), self.lifecycle.stage
@@ -228,8 +239,14 @@ class LocalLauncher(Launcher):
         return True
 
     def end_simulations(self, only_warn: bool) -> None:
-        for rank in () if only_warn else self.children("rank"):
-            self.supervisor.end(rank)
+        for rank in self.children("rank"):
+            if only_warn:
+                self.supervisor.dismiss(rank, signal.SIGTERM)
+            else:
+                self.supervisor.end(rank)
+
+    def dismiss_trainers(self) -> None:
+        self._trainers.dismiss()
 
     def program_failures(self) -> tuple[str | None, str]:
         simulation, training = (

@@ -15,9 +15,10 @@ from numpy.typing import NDArray
 
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.messages.past import Label, StandsFor
+from headrace.core.samples import Span
 from headrace.core.stored.eras import Use
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw, StoredBlock
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, StoredBlock
 from headrace.stager.samples.replay_weights import Floats
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import Sieve, threshold_for
@@ -200,9 +201,8 @@ class FairDraw:
         pieces, uses = [], uses_in(block)
         for lo, hi in ranges:
             own = tuple((at, max(a, lo) - lo, min(b, hi) - lo) for at, a, b in uses if a < hi and lo < b)
-            label = Label(
-                Draw(block, lo, hi, False).span, use, block.era, block.used_in, chance, own, worth, load
-            )
+            span = Span(block.span.put, block.span.lo + lo, block.span.lo + hi)
+            label = Label(span, use, block.era, block.used_in, chance, own, worth, load, block.attempt)
             pieces.append(Piece(label, block.columns.schema, block.columns.cut(lo, hi)))
         return pieces
 
