@@ -53,6 +53,20 @@ def test_a_file_that_was_out_of_sight_is_kept_until_a_save_has_drawn_from_it(lau
     assert not hidden.exists() and saved_steps(tmp_path / "run") == set(range(10))
 
 
+def test_what_one_job_loaded_of_a_save_weighs_no_more_than_the_rest_in_later_jobs(launch, tmp_path):
+    train(launch(), range(100))
+    (file,) = tmp_path.rglob("*.samples")
+    whole = file.read_bytes()
+    file.write_bytes(whole[: len(whole) // 10])
+    train(launch(), [100])
+    file.write_bytes(whole)
+    for step in 101, 102:  # the first loads both saves, and replaces them
+        job = launch()
+        worths = [b.worth for b in job.nodes[0].buffer.reservoir.walk() if b.span.put.step < 100]
+        assert len(worths) >= 100 and max(worths) == pytest.approx(min(worths))
+        train(job, [step])
+
+
 def test_a_job_that_kept_a_quarter_is_replayed_by_what_it_was_offered(launch):
     with launch() as job:
         job.train(range(20), chance=0.25)

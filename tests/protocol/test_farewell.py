@@ -157,7 +157,12 @@ def shuffler_of(post):
 
 def originals(run: Run) -> list:
     buffers = [shuffler_of(post).buffer for post in run.site.of("stager") if post.alive]
-    blocks = (block for each in buffers for block in each.reservoir.walk() if not block.is_copy)
+    blocks = (
+        block
+        for each in buffers
+        for block in each.reservoir.walk()
+        if not (block.is_copy or block.is_carried)
+    )
     return [(b.span.put, b.span.lo + at) for b in blocks for lo, hi in b.seen for at in range(lo, hi)]
 
 

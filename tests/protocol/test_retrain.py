@@ -409,6 +409,25 @@ def test_a_retrain_that_fails_takes_no_room_from_the_buffers():
         assert room() == before
 
 
+@pytest.mark.parametrize("is_polite", [False, True])
+def test_copies_are_served_again_once_their_givers_have_gone(is_polite):
+    with trained(**ROOMY) as run:
+        for stager in "stager-0", "stager-1":
+            end_politely(run, stager) if is_polite else run.kill(stager)
+            run.start(stager)
+            until_training(run, OLD)
+            run.wait(3.0)
+        reservoirs = [post.program._shuffler.buffer.reservoir for post in run.site.of("stager")]
+        held = {b.span.put for each in reservoirs for b in each.walk()}
+        assert any(b.is_copy for each in reservoirs for b in each.walk())
+        since = len(run.site.truth.applied)
+        until_training(run, begin(run, "scratch"))
+        run.close_and_audit()
+        assert held <= {
+            p.span.put for *_, parts in run.site.truth.applied[since:] for p in parts if p.is_redone
+        }
+
+
 def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint():
     with trained(put_samples=200) as run:
         for stager in "stager-0", "stager-1":

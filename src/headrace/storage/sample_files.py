@@ -14,13 +14,14 @@ import io
 import os
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from headrace.core import durable
 from headrace.core.bounds import Natural
@@ -29,7 +30,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.settings.privacy import make_private
 from headrace.core.settings.run import Run
-from headrace.core.stored.eras import Era, SampleSave, SavePlace
+from headrace.core.stored.eras import Era, SampleSave, SavePlace, Use, place_of
 from headrace.storage.space import PatientFile
 
 PREFIX = struct.Struct("<IQ")
@@ -156,6 +157,36 @@ class Folder:
 
     def remove(self, path: Path) -> None:
         path.unlink(missing_ok=True)
+
+
+class WorthUnits:
+    """Brings the worths of several saves to the unit of the first that is noted.
+
+    Each save's samples stand for their whole era. So beside a full save, the few of a thin one would weigh as
+    much as all the rest. Both are fair draws, so their mean worths should be the same.
+    """
+
+    def __init__(self) -> None:
+        self._sums: dict[tuple[int, Use, int], list[float]] = {}  # of worths and samples, by job, use and era
+        self._firsts: dict[tuple[Use, int], list[float]] = {}  # of those
+        self._places: dict[tuple[int, Use, int], tuple[Use, int]] = {}  # by the era that a label names
+
+    def note(self, job: int, label: Label, eras: Sequence[Era]) -> None:
+        """`eras` are the run's now, some of which may have been merged since that job."""
+        key = self._places.setdefault(
+            (job, label.use, label.era), (label.use, eras[place_of(eras, label.era)].number)
+        )
+        sums = self._sums.setdefault((job, *key), [0.0, 0.0])
+        sums[0] += (label.worth or 1.0) * len(label.span)
+        sums[1] += len(label.span)
+        self._firsts.setdefault(key, sums)
+
+    def evened(self, job: int, label: Label) -> Label:
+        """By what has been noted so far. Blocks are in random order, so a save's mean soon shows."""
+        key = self._places.get((job, label.use, label.era))
+        if key is None or (first := self._firsts[key]) is (own := self._sums[job, *key]):
+            return label
+        return replace(label, worth=(label.worth or 1.0) * first[0] / first[1] * own[1] / own[0])
 
 
 class SampleWriter:

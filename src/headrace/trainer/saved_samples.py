@@ -21,7 +21,7 @@ from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.meanings import Meanings, is_unstated
 from headrace.ledger.reading import read_log_state
 from headrace.ledger.source import Source, await_keepers
-from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in
+from headrace.storage.sample_files import FileName, Folder, SampleReader, WorthUnits, names_in
 from headrace.trainer.batch import Placement
 from headrace.transport.keepers import Replies
 from headrace.transport.machine import dump_no_memory
@@ -180,10 +180,12 @@ def _survey(
 ) -> tuple[tuple[Era, ...], list[SavedSpan]]:
     """The eras as the latest file has them, and each saved sample once."""
     eras: tuple[Era, ...] = ()
-    known, saved = SampleSet(), []
+    known, units, saved = SampleSet(), WorthUnits(), list[SavedSpan]()
     for name, path in files:
         with folder.open(path) as file:
             for label, columns, offset in (reader := SampleReader(file)):
+                eras = eras or (reader.head.eras if reader.head else ())
+                units.note(name.job, label, eras or (Era(),))
                 for lo, hi in known.add(label.span) if label.use is use else ():
                     saved.append(
                         SavedSpan(label, lo, hi, columns.schema, path, offset, len(columns.data), name.job)
@@ -196,7 +198,7 @@ def _survey(
             f"{folder.path} has no saved samples: stagers write them as a run closes, unless "
             "staging.carry_over_mb is 0. If they ran on other machines, copy their files here."
         )
-    return eras, saved
+    return eras, [each._replace(label=units.evened(each.job, each.label)) for each in saved]
 
 
 def _read_sample(saved: SavedSpan, row: int) -> list[Bytes]:

@@ -28,7 +28,15 @@ from headrace.stager.past.heir import Heir, is_in_need, uses_of
 from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
-from headrace.storage.sample_files import FileHead, FileName, Folder, Piece, SampleReader, SampleWriter
+from headrace.storage.sample_files import (
+    FileHead,
+    FileName,
+    Folder,
+    Piece,
+    SampleReader,
+    SampleWriter,
+    WorthUnits,
+)
 
 T = TypeVar("T")
 
@@ -87,6 +95,7 @@ class SampleFiles:
         self._loaded: dict[FileName, Path] = {}  # read to the end that their writers gave them
         self._needless: set[FileName] = set()  # they have used samples, and this job replays nothing
         self._too_large: set[Shape] = set()
+        self._units = WorthUnits()
         self.outdated = OutdatedSamples(reservoirs, undone, complain)
 
     @property
@@ -151,6 +160,8 @@ class SampleFiles:
             while (
                 turn := (yield partial(one_turn, blocks, lambda block: len(block[1].data)))
             ) and reader.head:
+                for label, _, _ in turn if only is None else ():
+                    self._units.note(name.job, label, self._reservoirs[label.use].eras)
                 for label, columns, _ in turn:
                     if only is None:
                         member = self._view.config.simulation.member_of(label.span.put.rank)
@@ -158,7 +169,7 @@ class SampleFiles:
                     if label.use not in uses_of(self._view):
                         self._needless.add(name)
                     elif only is None or (label.span.put.kind, columns.schema) in only:
-                        heir.take(label, columns)
+                        heir.take(self._units.evened(name.job, label), columns)
             yield file.close
         except OSError as error:
             return self._complain(f"Cannot read {path}: {_why(error)}.")
