@@ -35,8 +35,8 @@ log = logging.getLogger(__name__)
 
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
-# A collection takes 0.2 s for each million objects, and a block is several. So only young ones are looked at.
-COLLECTIONS = 50_000, 2, 1 << 30
+# A block is ten objects, and to collect 200,000 took up to 0.2 s. So only a few young ones are looked at.
+COLLECTIONS = 10_000, 2, 1 << 30
 
 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
