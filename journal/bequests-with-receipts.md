@@ -12,6 +12,8 @@
 | How does the leader know that nothing was lost? | The stager signs off, as a feeder does. That is on record, and the ledger already excuses nothing by such a loss. | A flag in a status may never arrive. |
 | Does a stager with no taker wait? | Yes, unless it has always been alone, or the keepers have gone too | |
 
+**A wrong guess.** An heir first sent a receipt after every 128 blocks, to keep the link full. The link was then never empty, so the heir read on for 380 ms in one turn. Receipts now go only between turns.
+
 **Cost.** When every stager gets SIGTERM and the keepers do not, each waits up to `lost_after_s` for a taker. `Bequest` has a new field, and `Inherited` is a new message.
 
 **Left.** A leaver that is killed in mid-bequest is lost as any other, and nothing counts its reservoirs. Drops that no leader has recorded within `lost_after_s` are `lost` in the ledger, since no keeper is there to say otherwise.

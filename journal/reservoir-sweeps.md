@@ -23,7 +23,10 @@ All stagers get the same orders, so they stalled together. The tests' reservoirs
 | The pool's heap, which was sorted afresh at twice its size | It lists only the 1,024 worst, which NumPy finds again when they are used up. |
 | `find_spares`, `_next_trial`, `review_shapes` | A count by size class, a set of suspects, and the index by shape |
 | An evaluation; topping up an exact batch; `keep_tainted_apart` | At most 65,536, 1,024, and a batch and 512 candidates |
-| Python's collector | A stager collects only young objects. Old cycles are never collected, which before took a hundred million allocations. |
+| Python's collector | It does not track a kept block's objects (`core/untracking.py`). |
+
+**A wrong guess about the collector.** The first cure was to collect only young objects, 200,000 at most. That gave turns of 120 to 220 ms as the reservoir filled, and of up to 898 ms in the retrain. The collector counts objects made less objects freed,
+so while blocks replace each other the young ones gather without limit. That is also the steady state of a full reservoir. Collecting by the clock would bound them, but would soon call every link old, and closed links leave cycles.
 
 **What still grows** is done in C: a copy of the list of blocks as a chore begins, NumPy's passes over the arrays, and a dictionary's resizing. The unseen buffer's surveys also still read every unseen block.
 

@@ -1,5 +1,6 @@
 """Work on a reservoir that is larger than a turn, and what can be drawn while it goes on."""
 
+import gc
 from random import Random
 
 import numpy as np
@@ -117,6 +118,18 @@ def test_the_search_for_spoilt_samples_is_one_chore_however_many_ranks_are_guilt
         assert SPOILT in held_out.chores
         held_out.chores.work()
     assert not (held_out.chores or held_out.samples)
+
+
+def test_kept_blocks_give_pythons_collector_nothing_to_walk():
+    gc.collect()
+    gc.disable()
+    try:
+        reservoir, undone = filled()
+        undone.follow(undoing(0, BLOCKS // 2))
+        finish(reservoir)
+        assert len(gc.get_objects(0)) < BLOCKS / 4
+    finally:
+        gc.enable()
 
 
 def test_a_pool_gives_up_its_blocks_in_order_of_their_keys_whatever_came_and_went():

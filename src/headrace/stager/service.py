@@ -1,6 +1,5 @@
 """The stager's process: it listens, runs a `Stager` on the real host, and restarts if declared dead."""
 
-import gc
 import logging
 import os
 import signal
@@ -35,8 +34,6 @@ log = logging.getLogger(__name__)
 
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
-# A block is ten objects, and to collect 200,000 took up to 0.2 s. So only a few young ones are looked at.
-COLLECTIONS = 10_000, 2, 1 << 30
 
 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
@@ -78,7 +75,6 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
     world.loop.on_term = partial(stager.leave, partial(end, False))
-    world.loop.soon(partial(gc.set_threshold, *COLLECTIONS))
     world.run()
     if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
         raise SystemExit(128 + signal.SIGTERM)

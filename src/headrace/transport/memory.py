@@ -27,6 +27,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
 from headrace.core.host import IDLE_AGES
+from headrace.core.untracking import untrack
 from headrace.transport.machine import RAM_BYTES
 
 GRAIN_BYTES = 64 << 10  # whole pages on every machine
@@ -185,6 +186,7 @@ class Arena:
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
         loan.offset, loan.nbytes = offset, nbytes
+        untrack(loan)
         return array
 
     def move_in(self, private: Bytes) -> Bytes:

@@ -23,13 +23,12 @@ from headrace.core.stored.eras import Use
 from headrace.stager.past.choices import Excerpt, FairDraw, Reservoirs
 from headrace.stager.past.files import bytes_in
 from headrace.stager.past.heir import Heir
-from headrace.stager.samples.chores import BLOCKS_A_TURN
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import TICK_S, View
 
 MOST_HEIRS = 4  # at a time
-WINDOW_BYTES, WINDOW_BLOCKS = 16 * MB, BLOCKS_A_TURN  # that one heir is sent ahead of its receipts
-RECEIPT_BLOCKS = WINDOW_BLOCKS // 4
+# That one heir is sent ahead of its receipts. It sends those between its turns, so this also bounds a turn.
+WINDOW_BYTES, WINDOW_BLOCKS = 16 * MB, 256
 
 
 class _Sent(NamedTuple):
@@ -186,9 +185,7 @@ class Legatee(Receiver):
         if not self._heir.take_message(message, payload):
             return self.on_down(link)
         self._taken += 1
-        if self._taken == self._answered + RECEIPT_BLOCKS:
-            self.answer()
-        elif self._taken == self._answered + 1:
+        if self._taken == self._answered + 1:
             self._view.host.after(0, self.answer)
 
     def on_down(self, link: Link) -> None:

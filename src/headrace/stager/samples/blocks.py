@@ -1,5 +1,6 @@
 """Blocks as a stager keeps them, the ranges that are drawn from them, and a pool of them bounded in bytes."""
 
+import gc
 import heapq
 import math
 from array import array
@@ -17,6 +18,7 @@ from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
 from headrace.core.stored.forgetting import ForgottenSteps
+from headrace.core.untracking import untrack
 
 BLOCK_OVERHEAD_BYTES = (
     1024  # so that tiny blocks are bounded too. core/settings/memory_budget.py has the rest.
@@ -62,6 +64,14 @@ class StoredBlock:
 
     def is_in(self, steps: ForgottenSteps) -> bool:
         return steps.has(self.span.put, self.attempt, self.columns.schema)
+
+    def hide_from_the_collector(self) -> None:
+        """Call it as the block is kept for long, and again once one of its lists has been replaced."""
+        if gc.is_tracked(self):
+            untrack(
+                self, self.columns, *(each for each in gc.get_referents(self.columns) if type(each) is list)
+            )
+        untrack(self.unseen, self.seen, self.uses)
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""

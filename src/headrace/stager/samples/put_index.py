@@ -3,6 +3,7 @@
 from bisect import bisect_left, insort
 
 from headrace.core.samples import PutId, Span
+from headrace.core.untracking import untrack
 from headrace.stager.samples.blocks import StoredBlock
 
 
@@ -22,6 +23,7 @@ class PutIndex:
             if (first := self._lone.setdefault(put, block)) is block:
                 return
             self._several[put], self._longest[put] = [self._lone.pop(put)], len(first.span)
+            untrack(self._several[put])
         insort(self._several[put], block, key=_start)
         self._longest[put] = max(self._longest[put], len(block.span))
 

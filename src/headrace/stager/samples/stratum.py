@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.stored.eras import Steps, spanning
+from headrace.core.untracking import untrack
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Floats, Loads, Weigh
 from headrace.stager.samples.sizes import FEW, SizeMix, size_class
@@ -47,6 +48,7 @@ class Stratum(BlockPool):
 
     def add(self, block: StoredBlock) -> None:
         super().add(block)
+        block.hide_from_the_collector()
         self.counts.append(sum(hi - lo for lo, hi in block.seen))
         self.ranks.append(block.span.put.rank % (1 << 16))
         self._births.append(block.born)
@@ -70,6 +72,7 @@ class Stratum(BlockPool):
         if block.seen and block.seen[-1][1] == lo:
             lo = block.seen.pop()[0]
         block.seen.append((lo, hi))
+        untrack(block.seen[-1])
 
     def _note_had(self, block: StoredBlock, samples: int) -> None:
         self.sizes.had[size_class(block)] += samples

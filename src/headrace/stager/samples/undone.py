@@ -16,7 +16,6 @@ nothing.
 """
 
 from array import array
-from collections import OrderedDict
 from collections.abc import Container
 from itertools import chain, islice
 from random import Random
@@ -27,6 +26,7 @@ from pyroaring import BitMap
 from headrace.core.columns import Columns
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.undoing import Undone
+from headrace.core.untracking import untrack
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.chores import Chore
 from headrace.stager.samples.put_index import PutIndex
@@ -70,7 +70,8 @@ class UndoneSamples:
         """A batch is drawn from up to `most_open` blocks, until they are used up."""
         self._reservoir, self._most_open, self._random = reservoir, most_open, random
         self._undone = Undone()
-        self._ranges: OrderedDict[StoredBlock, Ranges] = OrderedDict()  # the last few are being drawn from
+        self._ranges: dict[StoredBlock, Ranges] = {}  # the last few are being drawn from
+        self._may_end_in_gaps = False
         self._aside: dict[StoredBlock, Ranges] = {}
         self.stagers: Container[int] = ()  # the run's
         self.held_back_kinds: set[str] = set()  # their samples are set aside until `release`
@@ -89,9 +90,16 @@ class UndoneSamples:
     @property
     def next_shape(self) -> tuple[str, bytes]:
         """Some samples must be waiting."""
-        return next(reversed(self._ranges)).shape
+        return self._open()[0].shape
 
     def _open(self) -> list[StoredBlock]:
+        """A dictionary is searched from its end through the gaps there, which only `popitem` closes.
+
+        An OrderedDict has no gaps, but stood still for a quarter of a second to grow.
+        """
+        if self._may_end_in_gaps and self._ranges:
+            self._ranges.update([self._ranges.popitem()])
+        self._may_end_in_gaps = False
         return list(islice(reversed(self._ranges), self._most_open))
 
     def follow(self, undone: Undone) -> None:
@@ -178,7 +186,9 @@ class UndoneSamples:
 
     def _hold(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool) -> None:
         if ranges and not block.is_in(self._reservoir.forgotten):
-            (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(ranges)
+            (held := (self._aside if is_set_aside else self._ranges).setdefault(block, [])).extend(ranges)
+            untrack(held)
+            block.hide_from_the_collector()
             if block not in self.pool:
                 self.pool.add(block)
             self.pool.count(block, count := sum(hi - lo for lo, hi in ranges))
@@ -187,6 +197,7 @@ class UndoneSamples:
     def _count(self, block: StoredBlock, more: int) -> None:
         self.shapes.note(block, more)
         self.samples += more
+        self._may_end_in_gaps |= more < 0
         self._reservoir.is_refilling = self.samples > 0 or bool(self.held_back_kinds and self._aside)
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
