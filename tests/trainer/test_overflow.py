@@ -100,3 +100,30 @@ def test_a_stock_step_that_reaches_minus_infinity_has_overflowed_whatever_runs_a
     replica.apply(mean, 1.0)
     replica.load(sound)
     assert not replica.has_overflowed()
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_second_trainer_does_not_take_the_firsts_overflow_for_the_scripts_own(is_mended):
+    model, first = replica_of()
+    sound = first.save()
+    first.apply(np.ones(first.spec.elements, "f4"), 1.0)
+    model.weight.data[0, 0] = -math.inf
+    first.close()
+    if is_mended:
+        model.reset_parameters()
+    second = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.1))
+    second.start()
+    assert second.has_overflowed() != is_mended
+    second.load(sound)
+    assert not second.has_overflowed()
+
+
+def test_a_mask_that_outlasts_the_mending_of_an_overflow_is_still_the_scripts_own():
+    model, first = replica_of()
+    first.apply(np.ones(first.spec.elements, "f4"), 1.0)
+    model.weight.data[0, 0] = math.nan
+    first.close()
+    model.weight.data.zero_()
+    second = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.1))
+    second.start()
+    assert not second.has_overflowed()

@@ -15,9 +15,13 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.optim import Adam, AdamW, Optimizer
+from torch.utils.weak import WeakIdKeyDictionary
 
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.team.tensors import local
+
+# By weight, the values that are not finite in those that a Trainer has left overflowed.
+_left: WeakIdKeyDictionary = WeakIdKeyDictionary()
 
 
 class OverflowCheck:
@@ -25,23 +29,38 @@ class OverflowCheck:
         self._trained, self._optimizer = trained, optimizer
         self._may_prune = has_hooks or not type(optimizer).__module__.startswith("torch.optim.")
         self._accepted = [(0, 0)] * len(trained)
+        self._has_trained = False
+        self._is_inherited = False  # an earlier Trainer's overflow
         self._has_stepped_over = False  # to -inf, where that is not counted
         self._had_stepped_over = False  # before the last update
         self._before_step = 0  # the values of -inf, among the weights of the optimizer that is stepping
 
+    def start(self) -> None:
+        """The weights are the script's own, unless they are as an earlier Trainer left them."""
+        self.accept()
+        self._is_inherited = any(each in _left and _left[each] == _not_finite(each) for each in self._trained)
+
+    def close(self) -> None:
+        if self._has_trained and self.has_overflowed():
+            for weight, before in zip(self._trained, self._accepted, strict=True):
+                if (count := _not_finite(weight)) > sum(before):
+                    _left[weight] = count
+
     def accept(self) -> None:
-        """The weights are the script's own, or a snapshot's."""
+        """The weights are a snapshot's."""
         self._accepted = [*map(self._count, self._trained)]
-        self._has_stepped_over = self._had_stepped_over = False
+        self._has_stepped_over = self._had_stepped_over = self._is_inherited = False
 
     def has_overflowed(self) -> bool:
         pairs = zip(map(self._count, self._trained), self._accepted, strict=True)
-        has_more = any(now[0] > before[0] or now[1] > before[1] for now, before in pairs)
+        has_more = self._is_inherited or any(
+            now[0] > before[0] or now[1] > before[1] for now, before in pairs
+        )
         # A hook may have mended what the step did.
         return has_more or (self._has_stepped_over and _minus_infinities(self._trained) > 0)
 
     def begin_update(self) -> None:
-        self._had_stepped_over = self._has_stepped_over
+        self._had_stepped_over, self._has_trained = self._has_stepped_over, True
 
     def undo_update(self) -> None:
         self._has_stepped_over = self._had_stepped_over
@@ -100,6 +119,10 @@ def _minus_infinities(weights: Sequence[Tensor]) -> int:
     if not values or torch.stack(torch._foreach_norm(values)).isfinite().all():  # an accelerator waits once
         return 0
     return sum(int(each.isneginf().sum()) for each in values)
+
+
+def _not_finite(weight: Tensor) -> int:
+    return int((~_values_of(weight).isfinite()).sum())
 
 
 def all_finite(tensor: Tensor) -> bool:

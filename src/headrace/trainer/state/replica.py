@@ -261,6 +261,7 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
+        self._overflow.close()
         self.drop_copy()
         if self.early:
             self.early.close()
@@ -398,7 +399,7 @@ class TorchReplica:
         self.state.settle()
         self.discard()
         self._settings.start()
-        self._overflow.accept()
+        self._overflow.start()
 
     def save(self) -> Bytes | bytes:
         self.state.form.check_entries()
