@@ -82,7 +82,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
 | Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [one-scale](one-scale.md), [counting-copies](counting-copies.md), [fresh-evidence](fresh-evidence.md) |
-| What cannot be detected | [undetectable-disks](undetectable-disks.md), [undetectable-scripts](undetectable-scripts.md) |
+| What cannot be detected | [undetectable-disks](undetectable-disks.md), [waiting-for-old-disks](waiting-for-old-disks.md), [undetectable-scripts](undetectable-scripts.md) |
 | Network cards, and fast links | [stripes](stripes.md), [exchange-roofline](exchange-roofline.md) |
 | Resuming, and missing a close | [resuming](resuming.md), [bounded-waits](bounded-waits.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |

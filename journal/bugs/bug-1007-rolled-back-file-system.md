@@ -33,3 +33,5 @@ takes such an entry for a torn write, and drops the rest. `storage/etcd/wal.py` 
 The tests are the last two in `tests/etcd/test_cold_start.py`.
 
 **Closed** as [undetectable](../undetectable-disks.md).
+
+**Since narrowed,** by [waiting or refusing](../waiting-for-old-disks.md).

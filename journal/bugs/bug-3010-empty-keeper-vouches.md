@@ -32,3 +32,5 @@ With ext4 on loop devices, `export` then refused. The cost: a keeper's own disk 
 What is left is a snapshot that is put back on the same device, which is bug 1007's case, and a snapshot of a shared file system. See `tests/storage/test_volumes.py`.
 
 **Ended** on the keeper's own machine, and [undetectable](../undetectable-disks.md) elsewhere.
+
+**Since narrowed,** by [waiting or refusing](../waiting-for-old-disks.md).

@@ -7,9 +7,11 @@ import os
 import random
 import shutil
 import subprocess
+import tempfile
 import time
 from itertools import combinations
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -156,6 +158,13 @@ def test_custody_is_broken_by_a_boot_by_time_by_any_damage_and_by_a_copy(new_clu
     with monkeypatch.context() as patch:
         patch.setattr(custody, "BELIEVED_FOR_S", -1.0)
         assert not is_current(alone, 0)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as apart, monkeypatch.context() as patch:
+        for counterfoil in custody._read_counterfoils(custody.Custody(data, 0)._read().seat):
+            shutil.copy(counterfoil, apart)
+        patch.setattr(custody, "COUNTERFOIL_PLACES", (Path(apart),))
+        assert is_current(alone, 0)
+        patch.setattr(custody, "time", SimpleNamespace(time=lambda: time.time() + 601))
+        assert not is_current(alone, 0)  # though its counterfoil is on another file system
     at, last = list(frames(wal))[-1]
     with wal.open("r+b") as file:
         for content in (bytes(len(last)), last):  # rot leaves no time of change

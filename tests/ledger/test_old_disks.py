@@ -21,6 +21,8 @@ from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger import source
 from headrace.ledger.source import Source
 from headrace.storage.copies import note_home
+from headrace.storage.etcd import custody
+from headrace.storage.etcd.wal import LogExtent
 from headrace.storage.identity import high_water, note_high_water, record_identity, unused_mark, was_founded
 from headrace.transport.keepers import Replies
 from tests.ledger.book import Book, span
@@ -230,3 +232,19 @@ def test_a_volume_that_went_back_to_a_snapshot_is_no_witness(run, monkeypatch, i
     assert not Source(run, NOBODY).doubts()
     monkeypatch.setattr(source, "rolled_back", lambda _: {0})
     assert bool(Source(run, NOBODY).doubts()) is is_doubted
+
+
+@pytest.mark.parametrize(
+    ("in_sight", "boot", "is_doubted"),
+    [((0, 2), "earlier", True), ((0, 2), custody._boot(), False), ((0, 1, 2), "earlier", False)],
+    ids=["after a reboot", "in the same boot", "with all in sight"],
+)
+def test_two_directories_of_a_crashed_run_may_be_an_old_image_and_a_laggard(run, in_sight, boot, is_doubted):
+    book = Book().update(span(0, 2)).commit()
+    for index in in_sight:
+        book.store(directory := run.keeper_directory(index))
+        note = custody.CustodyNote(index, 1, boot, (0, 0), 0, LogExtent())
+        (directory / "etcd.custody").write_bytes(custody._sealed(note))
+    with pytest.raises(headrace.HeadraceError, match=r"snapshot.*--at-hand") if is_doubted else nullcontext():
+        Source.with_records(run)
+    assert Source.with_records(run, at_hand=True).pointer.commit

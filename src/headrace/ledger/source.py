@@ -44,7 +44,7 @@ from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
 from headrace.ring.unread import puts_of_closed_ranks
-from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back
+from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back, unvouched
 from headrace.storage.identity import (
     check_directories,
     check_formats,
@@ -214,6 +214,10 @@ class Source:
         self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated | doubted))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
+        # Keepers would not go on from these either: one may be an old image, beside a laggard.
+        is_open = self.pointer is not None and self.pointer.close is None
+        self._is_unvouched = is_short and is_open and bool(on_disk) and bool(unvouched(run) & on_disk.keys())
+        self.may_be_behind |= self._is_unvouched
         self.may_be_behind |= self._is_unused or 0 < len(on_disk) == len(went_back)
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = in_sight
@@ -257,7 +261,7 @@ class Source:
             )
         self.pointer = max(found, key=lambda pointer: pointer.serial)
         if close:  # 0 is any close of a release that did not count them, so it vouches for nothing
-            self.is_superseded = self.may_be_behind = self._is_unused = False
+            self.is_superseded = self.may_be_behind = self._is_unused = self._is_unvouched = False
         self._chosen_close = close
 
     def doubts(self) -> list[str]:
@@ -272,6 +276,11 @@ class Source:
             ]
         if self.may_be_behind and self.pointer and self.pointer.phase is Phase.CLOSED:
             return [f"{self._in_sight()}. If the run was resumed without it, the others have more."]
+        if self._is_unvouched and self._directories >= len(self.config.run.keepers) - 1:
+            return [
+                f"{self._in_sight()}. After a reboot, or on another machine, nothing shows that none of them "
+                "went back to a snapshot, so the missing one may have later commits."
+            ]
         if self.may_be_behind:
             return [f"{self._in_sight()}, so this may be behind the others."]
         return []

@@ -52,6 +52,12 @@ def rolled_back(run: Run) -> set[int]:
     }
 
 
+def unvouched(run: Run) -> set[int]:
+    """The keepers whose volume may have gone back unseen: they ran on another machine, or before a reboot."""
+    in_sight = run.keepers_in_sight()
+    return {n for n in in_sight if Custody(run.keeper_directory(n) / "etcd", n).is_of_another_boot()}
+
+
 def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
     """The keepers whose directory here is a copy, made before the latest write that is in sight."""
     written_at, copied_at = newest.commit.time if newest.commit else 0.0, {}

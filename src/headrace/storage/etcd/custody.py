@@ -33,8 +33,8 @@ from headrace.core.stored.checksums import seal_json, unseal_json
 from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log, whole_extent
 
 LAST_WRITES_S = 1.0  # etcd goes on writing between the last note and the crash
-BELIEVED_FOR_S = 600.0  # if one file system has both the log and the counterfoil
-LONGER_IF_APART = 1000  # times that, or a week. It only bounds how many counterfoils lie about.
+BELIEVED_FOR_S = 600.0  # a machine can go back with its counterfoils, and only the time of day shows that
+KEPT_FOR_S = 7 * 24 * 3600  # a counterfoil, which tells readers of a rollback too
 NOTE_BYTES = 512
 STAND_IN_AFTER_S = 0.35  # a keeper that runs renews the note sooner
 # Not TMPDIR, which is often on the run's file system, and may differ from one start to the next.
@@ -82,8 +82,7 @@ class Custody:
                 self._as_it_is(log.member_id), noted_at=note.noted_at, start=note.start, seat=note.seat
             )
             changed_at = max(path.stat().st_ctime for path in (self.data, *self.data.rglob("*")))
-            believed_for_s = max(_believed_for_s(path, note) for path in counterfoils)
-            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - believed_for_s)
+            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
             extent = whole_extent(self.data)
             is_whole = all(
                 (each.member_id, each.inode) == (note.member_id, note.inode) and each.extent <= extent
@@ -108,6 +107,11 @@ class Custody:
             reached = max((each.extent[:2] for each in own), default=note.extent[:2])
             return note.extent[:2] < reached and measure_log(self.data, note.extent)[:2] < reached
         return False
+
+    def is_of_another_boot(self) -> bool:
+        """If so, no counterfoil could show a rollback."""
+        note = self._read()
+        return note is not None and note.boot != _boot()
 
     def keep(self, member_id: int) -> None:
         """Call it often, for as long as that member's log is known to be current."""
@@ -155,7 +159,7 @@ class Custody:
         self._path.unlink(missing_ok=True)
 
     def _as_it_is(self, member_id: int) -> CustodyNote:
-        boot, data = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), self.data.stat()
+        boot, data = _boot(), self.data.stat()
         extent = measure_log(self.data, self._written.extent if self._written else None)
         inode = data.st_dev, data.st_ino
         return CustodyNote(
@@ -166,6 +170,10 @@ class Custody:
         with contextlib.suppress(OSError):
             return _unsealed(self._path.read_bytes())
         return None
+
+
+def _boot() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def _sealed(note: CustodyNote) -> bytes:
@@ -186,11 +194,6 @@ def _counterfoil_paths(seat: str) -> list[Path]:
     return [
         place / (COUNTERFOIL_PREFIX + xxhash.xxh3_64_hexdigest(seat.encode())) for place in COUNTERFOIL_PLACES
     ]
-
-
-def _believed_for_s(path: Path, note: CustodyNote) -> float:
-    is_apart = path.parent.stat().st_dev != note.inode[0]
-    return BELIEVED_FOR_S * (LONGER_IF_APART if is_apart else 1)
 
 
 def open_counterfoil(path: Path, flags: int = 0) -> BinaryIO:
@@ -225,7 +228,5 @@ def _clear_old_counterfoils() -> None:
         for path in place.glob(f"{COUNTERFOIL_PREFIX}*"):
             with contextlib.suppress(OSError):
                 facts = path.lstat()
-                if facts.st_uid != os.geteuid() or (age_s := time.time() - facts.st_mtime) < BELIEVED_FOR_S:
-                    continue
-                if not (note := _unsealed(path.read_bytes())) or age_s > _believed_for_s(path, note):
+                if facts.st_uid == os.geteuid() and facts.st_mtime < time.time() - KEPT_FOR_S:
                     path.unlink()
