@@ -13,6 +13,7 @@ from headrace.core.stored.records import CommitPointer, Phase, TermStart
 from headrace.follower import service
 from headrace.launch.rundir import create_run
 from headrace.ledger import source
+from headrace.protocol.log.log_state import LogState
 from headrace.storage.sample_files import Folder
 from headrace.trainer import saved_samples
 from headrace.transport.keepers import Replies
@@ -78,7 +79,9 @@ def test_no_order_for_a_closed_run_reaches_its_successor(closed, monkeypatch):
 def test_a_closed_copys_saved_samples_go_by_its_own_record(closed, monkeypatch):
     answer_with(monkeypatch, closes=1)
     read = []
-    monkeypatch.setattr(saved_samples, "read_saves", lambda source: read.append(source.pointer.phase) or [])
+    monkeypatch.setattr(
+        saved_samples, "read_log_state", lambda source: read.append(source.pointer.phase) or LogState()
+    )
     saved_samples._files(closed, Folder(closed))
     assert read == [Phase.CLOSED]
 

@@ -41,7 +41,9 @@ def _record_of(run: Run, folder: Path) -> _Record:
     source = Source(run, Replies(None, []))
     own = source.follow(read_saves) if source.pointer else []
     if not source.pointer or source.pointer.close is None or source.doubts():
-        return _Record(folder, own + Source.with_records(run).follow(read_saves), may_be_open=True)
+        if doubts := (source := Source.with_records(run, at_hand=True)).doubts():
+            raise HeadraceError(f"{doubts[0]} Start the keepers, or copy their latest directories here.")
+        return _Record(folder, own + source.follow(read_saves), may_be_open=True)
     return _Record(folder, own, may_be_open=False)
 
 
