@@ -126,7 +126,7 @@ def test_nothing_outside_the_directory_goes_but_by_a_prune_that_spares_each_copy
 ):
     def record_of(run, folder):
         saves = read_record(run.directory)[0].past.saves
-        return prune._Record(folder, saves, may_be_open=run.directory.name in open_runs)
+        return prune._SavesOnRecord(folder, saves, may_be_open=run.directory.name in open_runs)
 
     open_runs = set()
     monkeypatch.setattr(prune, "_record_of", record_of)

@@ -17,7 +17,7 @@ from headrace.storage.sample_files import FileName, Folder, names_in
 from headrace.transport.keepers import Replies
 
 
-class _Record(NamedTuple):
+class _SavesOnRecord(NamedTuple):
     """What one directory says of its saves."""
 
     folder: Path
@@ -36,24 +36,24 @@ def spare_files(runs: Sequence[Run]) -> list[Path]:
     return [folder / str(name) for folder, name in files if not _is_needed(folder, name, records)]
 
 
-def _record_of(run: Run, folder: Path) -> _Record:
+def _record_of(run: Run, folder: Path) -> _SavesOnRecord:
     # The keepers that answer for a copy may be the original's, so what its own disks name is always kept.
     source = Source(run, Replies(None, []))
     own = source.follow(read_saves) if source.pointer else []
     if not source.pointer or source.pointer.close is None or source.doubts():
         if doubts := (source := Source.with_records(run, at_hand=True)).doubts():
             raise HeadraceError(f"{doubts[0]} Start the keepers, or copy their latest directories here.")
-        return _Record(folder, own + source.follow(read_saves), may_be_open=True)
-    return _Record(folder, own, may_be_open=False)
+        return _SavesOnRecord(folder, own + source.follow(read_saves), may_be_open=True)
+    return _SavesOnRecord(folder, own, may_be_open=False)
 
 
-def _is_needed(folder: Path, name: FileName, records: list[_Record]) -> bool:
+def _is_needed(folder: Path, name: FileName, records: list[_SavesOnRecord]) -> bool:
     """A file of a later job than an open run has on record may be of a close that is under way.
 
     One of a later job than any that writes in its folder is of a copy that has gone on unseen.
     """
 
-    def is_later(record: _Record) -> bool:
+    def is_later(record: _SavesOnRecord) -> bool:
         return all(name.job > save.job for save in record.saves)
 
     return (
