@@ -487,10 +487,16 @@ Numbers Intake::find_constants(const Kind &kind, const Frame &frame, const std::
         if (!constant) continue;
         auto like = arrays.begin();
         if (is_global_mesh && !constant->shape.empty()) {
-            shapes.push_back(constant->shape);
-            like = std::find_if(arrays.begin(), arrays.end(), [&](const auto &entry) {
+            auto is_alike = [&](const auto &entry) {
                 return !openpmd::common_shape({constant->shape, entry.second[0].shape}).empty();
-            });
+            };
+            like = std::find_if(arrays.begin(), arrays.end(), is_alike);
+            // For Fortran's order the standard lists a shape in reverse, and openPMD-api does not.
+            if (like == arrays.end() && Attribute(frame.io, root + record_of(name) + "/dataOrder").text == "F") {
+                std::reverse(constant->shape.begin(), constant->shape.end());
+                like = std::find_if(arrays.begin(), arrays.end(), is_alike);
+            }
+            shapes.push_back(constant->shape);
         }
         if (like == arrays.end())
             throw Mistake("Give the constant " + quoted(name) + " the shape of one of the kind's arrays, or " +

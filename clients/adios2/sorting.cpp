@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfloat>
 #include <cmath>
 #include <numeric>
 #include <unordered_map>
@@ -26,7 +27,6 @@ class BoxFinder {
         for (const Extent &box : boxes)
             for (size_t axis = 0; axis < axes; axis++)
                 while (box.sizes[axis] > int64_t{1} << bits[axis]) bits[axis]++;
-        // Where boxes share their edge nodes, the cell that begins there is the later box's.
         for (size_t at = boxes.size(); at--;)
             for (size_t corner = 0; corner < size_t{1} << axes; corner++) {
                 Cell cell;
@@ -37,15 +37,22 @@ class BoxFinder {
             }
     }
 
+    // Where boxes share their edge nodes, a cell is that box's in which its node is on the fewest far edges.
     int64_t find(const Cell &cell) {
         if (uint64_t cube = cube_of(cell); !near || cube != near_cube) {
             auto found = by_cube.find(near_cube = cube);
             near = found == by_cube.end() ? nullptr : &found->second;
             if (!near) return NONE;
         }
-        for (size_t at : *near)
-            if (has(boxes[at], cell)) return static_cast<int64_t>(at);
-        return NONE;
+        int64_t best = NONE;
+        size_t fewest = axes + 1;
+        for (size_t at : *near) {
+            if (!has(boxes[at], cell)) continue;
+            size_t edges = far_edges(boxes[at], cell);
+            if (!edges) return static_cast<int64_t>(at);
+            if (edges < fewest) fewest = edges, best = static_cast<int64_t>(at);
+        }
+        return best;
     }
 
     // Among the cells that have, along each axis, the number of `low` or of `high`. It sets `cell` if it finds one.
@@ -72,6 +79,12 @@ class BoxFinder {
         return is_in;
     }
 
+    size_t far_edges(const Extent &box, const Cell &cell) const {
+        size_t edges = 0;
+        for (size_t axis = 0; axis < axes; axis++) edges += cell[axis] == box.origin[axis] + box.sizes[axis] - 1;
+        return edges;
+    }
+
     const std::vector<Extent> &boxes;
     size_t axes;
     std::array<int, HEADRACE_MAX_AXES> bits{};
@@ -82,6 +95,13 @@ class BoxFinder {
 
 int64_t cell_at(double cells, const GridAxis &along) {
     return along.first_cell + static_cast<int64_t>(std::abs(cells) < FARTHEST_CELL ? std::floor(cells) : FARTHEST_CELL);
+}
+
+// Whether it looks rounded to single precision, whatever type it has now. One of few bits, as 0.5, is exact.
+bool is_rounded(double number) {
+    int exponent;
+    double top_bits = std::ldexp(std::frexp(number, &exponent), 8);
+    return std::abs(number) < FLT_MAX && number == static_cast<float>(number) && top_bits != std::floor(top_bits);
 }
 
 Block rows_of(const Column &column, int64_t rows) {
@@ -124,7 +144,8 @@ class Sorter {
                 for (size_t axis = 0; axis < axes; axis++) {
                     const GridAxis &along = grid[axis];
                     double x = reinterpret_cast<const double *>(positions[axis]->blocks[at].data)[row];
-                    double off = roundings * species.rounding * (std::abs(x) + std::abs(along.corner));
+                    double rounding = std::max(species.rounding, along.rounding);
+                    double off = roundings * rounding * (std::abs(x) + std::abs(along.corner));
                     if (roundings) x += std::clamp(off, -along.spacing, along.spacing);
                     cell[axis] = cell_at((x - along.corner) / along.spacing, along);
                 }
@@ -234,6 +255,8 @@ std::vector<GridAxis> grid_of(adios2::IO io, const std::string &record, size_t n
     for (int64_t axis : axes) {
         size_t at = is_reversed ? ndim - 1 - static_cast<size_t>(axis) : static_cast<size_t>(axis);
         grid.push_back({labels[at], offsets[at] * units[at], spacings[at] * units[at]});
+        if (is_rounded(offsets[at]) || is_rounded(spacings[at]) || is_rounded(units[at]))
+            grid.back().rounding = FLT_EPSILON;
         if (!(grid.back().spacing > 0))
             throw Mistake("Give " + quoted(record) + " a gridSpacing and a gridUnitSI above 0.");
     }

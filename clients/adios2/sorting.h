@@ -15,6 +15,7 @@ struct GridAxis {
     std::string label;       // the component of `position` that runs along it
     double corner, spacing;  // in metres
     int64_t first_cell = 0;  // the number of the one that begins at `corner`
+    double rounding = 0;     // of those two as they were written, relative to their size
     bool operator==(const GridAxis &other) const {
         return label == other.label && corner == other.corner && spacing == other.spacing;
     }

@@ -127,7 +127,8 @@ void Species::add_offsets() {
         if (!is_under(field, positions)) continue;
         std::string offset_field = offsets + field.substr(positions.size());
         const Column &offset = columns.count(offset_field) ? columns.at(offset_field) : no_offset;
-        bool is_single = !std::strcmp(position.type.dtype, HEADRACE_FLOAT32);
+        bool is_single = !std::strcmp(position.type.dtype, HEADRACE_FLOAT32) ||
+                         !std::strcmp(offset.type.dtype, HEADRACE_FLOAT32);
         rounding = std::max(rounding, is_single ? double{FLT_EPSILON} : DBL_EPSILON);
         bool is_late = false; // and then thousands of further blocks must cost nothing
         for (size_t at = 0; at < position.blocks.size() && !is_late; at++) {

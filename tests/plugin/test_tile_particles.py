@@ -182,6 +182,31 @@ def test_a_particle_on_a_seam_stays_with_the_rank_that_wrote_it(write):
     assert moved_back
 
 
+def test_a_grid_in_single_precision_makes_no_strays(write):
+    """A spacing of 0.1 is then larger, so that particles just after a seam seem to lie before it."""
+    case = replace(CASES["particles in windows of whole fields"], declared=cases.WHOLE | cases.INSIDE)
+    single = changing(b"gridSpacing 2 0.1 ", f"gridSpacing 2 {float(np.float32(0.1))!r} ".encode())
+    feeders, said = write(Program(case, "openpmd", within=1e-9, edit=single), Feeders)
+    feeders.run(4 * feeders.patience_s)
+    assert (said, feeders.sentences, len(feeders.samples)) == ("", [], case.steps)
+
+
+def test_a_cell_s_particles_go_with_the_block_in_which_it_begins(write):
+    """Nodal blocks that meet in a T: two of 2 x 2 cells, beside one of 4 x 2."""
+    cells = np.ascontiguousarray(np.indices((4, 4), "i4").reshape(2, -1).T)
+    program = Program(replace(CASES["particles"], steps=1), "global", {"tile": (3, 3)})
+    blocks = {(0, 0): (3, 3), (2, 0): (3, 3), (0, 2): (5, 3)}
+    lines = [program.block("u", np.zeros(sizes), (5, 5), start) for start, sizes in blocks.items()]
+    program.edit = lambda *_: [b"integer cycle 0", *lines, program.block("e/cell", cells)]
+    feeders, said = write(program)
+    feeders.run(1)
+    begun = {}
+    for *_, sample in feeders.samples:
+        within = sample["e/cell"] - sample["@position"]
+        begun[tuple(sample["@position"])] = ((within >= 0) & (within < 2)).all(1).sum()
+    assert (said, begun) == ("", dict.fromkeys([(0, 0), (2, 0), (0, 2), (2, 2)], 4))
+
+
 def only_defined_if_empty(lines, rank, step):
     return [line.replace(b"put e/", b"define e/") if step == 3 else line for line in lines]
 

@@ -1,4 +1,4 @@
-"""One table of writers goes through the bridge and through the plugin, which must give the same samples."""
+"""One table of writers goes through the plugin, the bridge and a replay, which must give the same samples."""
 
 import json
 import os
@@ -28,12 +28,24 @@ def plugin(name, top, directory):
     return [*WRITER, name, "plugin", json.dumps(PLUGIN | top | kind)]
 
 
-def bridge(name, top, directory):
-    with (directory / "bridge.toml").open("w") as file:
-        for head, table in {"": top, "[sst]": LOOPBACK, "[kinds.k]": CASES[name].kind}.items():
+def write_kinds(path, tables):
+    with path.open("w") as file:
+        for head, table in tables.items():
             print(head, *(f"{key} = {json.dumps(table[key])}" for key in table), sep="\n", file=file)
+
+
+def bridge(name, top, directory):
+    write_kinds(directory / "bridge.toml", {"": top, "[sst]": LOOPBACK, "[kinds.k]": CASES[name].kind})
     writer = shlex.join([*WRITER, name, "SST", json.dumps(LOOPBACK)])
     return [*HEADRACE, "bridge", "stream", "bridge.toml", "--writer", writer]
+
+
+def replay(name, top, directory):
+    write_kinds(directory / "kinds.toml", {"": top, "[kinds.k]": CASES[name].kind})
+    (directory / "saved").mkdir()
+    subprocess.run([*WRITER, name, "BP5", "{}"], env=os.environ | ENV, cwd=directory / "saved", check=True)
+    (directory / "saved/stream").rename(directory / "saved/2.bp")
+    return [*HEADRACE, "replay", "saved/{rank}.bp", "--declare", "kinds.toml"]
 
 
 def arrived(world, rank):
@@ -63,7 +75,7 @@ def look_up(key, schema, sample):
 
 
 @pytest.mark.parametrize("name", CASES)
-def test_both_ways_give_what_was_written(name, tmp_path, tmp_path_factory, request):
+def test_every_way_gives_what_was_written(name, tmp_path, tmp_path_factory, request):
     case = CASES[name]
     variables = {"ADIOS2_PLUGIN_PATH": str(build(tmp_path_factory) / "lib"), "HEADRACE_NODE": "node"}
     world = World(tmp_path, "id = 1\n[training]\nheld_out_share = 0.1" * case.counts_steps)
@@ -71,20 +83,21 @@ def test_both_ways_give_what_was_written(name, tmp_path, tmp_path_factory, reque
     feeder = world.feeder()
     world.until(lambda: feeder.id in world.keeper.reports)
     top = {} if case.is_series or case.counts_steps else {"step": "cycle"}
-    for rank, way in enumerate([bridge, plugin]):
+    ways = {rank: way for rank, way in enumerate([bridge, plugin, replay]) if way.__name__ != case.is_not_for}
+    for rank, way in ways.items():
         env = os.environ | ENV | variables | {"HEADRACE_RUN": str(tmp_path), "HEADRACE_RANK": str(rank)}
         command = way(name, top, tmp_path)
         world.processes.append(
             subprocess.Popen(command, env=env, cwd=tmp_path, stderr=subprocess.PIPE, text=True)
         )
     world.until(lambda: all(process.poll() is not None for process in world.processes))
-    world.until(lambda: is_settled(world, 0) and is_settled(world, 1))
+    world.until(lambda: all(is_settled(world, rank) for rank in ways))
 
-    for rank, process in enumerate(world.processes):
+    for rank, process in zip(ways, world.processes, strict=True):
         said, samples = process.communicate()[1], arrived(world, rank)
         assert (case.says in said) if case.says else not said, said
         assert {row.how for row in world.keeper.of(RankClosed) if row.rank == rank} == {case.ending}
         assert [step for step, _, _ in samples] == [step for step, _ in case.samples]
         for (_, schema, sample), (_, expected) in zip(samples, case.samples, strict=True):
             assert {key: look_up(key, schema, sample) for key in expected} == expected
-    assert arrived(world, 0) == arrived(world, 1)
+        assert samples == arrived(world, 1)

@@ -1,4 +1,4 @@
-"""Writers whose streams change in mid-run, and the samples that each must give by either way in.
+"""Writers whose streams change in mid-run, and the samples that each must give by every way in.
 
 Run as a program, it writes one of them through the engine that it is given. openPMD-api's wheel cannot load
 the plugin, so a series is laid out here as that would do it.
@@ -15,7 +15,7 @@ class Case(NamedTuple):
     """A step is its number and what it writes by path. A path that begins with `@` is an attribute's.
 
     A sample is its step and what it must have: a field's one value, or a field's shape after `#`, or an
-    attribute after `@`. All that it has must be the same by both ways, whether it is named here or not.
+    attribute after `@`. All that it has must be the same by all ways, whether it is named here or not.
     """
 
     kind: dict
@@ -25,6 +25,7 @@ class Case(NamedTuple):
     is_series: bool = False
     ending: str = "finished"
     counts_steps: bool = False
+    is_not_for: str = ""  # the one way in that has no such kind, or no such limit
 
 
 def mesh(value, *shape):
@@ -40,8 +41,8 @@ def yee(step):
     return {"meshes/E/x": mesh(step, 4, 5, 3), "meshes/E/z": mesh(step, 5, 5, 2)} | y
 
 
-def window(step, spacing):
-    grid = {"gridSpacing": np.array([spacing, 1.0]), "gridGlobalOffset": np.array([0.0, -8.0])}
+def window(step, spacing, offset=0.0):
+    grid = {"gridSpacing": np.array([spacing, 1.0]), "gridGlobalOffset": np.array([offset, -8.0])}
     return {"meshes/rho": mesh(step)} | {f"@meshes/rho/{name}": value for name, value in grid.items()}
 
 
@@ -139,7 +140,50 @@ CASES = {
         ending="aborted",
     ),
     "steps that are only counted, where some are held out": Case(
-        TILE, [(0, {"T": mesh(0)})], [], "the run holds steps out", ending="aborted", counts_steps=True
+        TILE,
+        [(0, {"T": mesh(0)})],
+        [],
+        "the run holds steps out",
+        ending="aborted",
+        counts_steps=True,
+        is_not_for="replay",
+    ),
+    "constants of one row, as FBPIC writes them": Case(
+        IONS,
+        [(0, AT_ONE | constant("particles/e/positionOffset/x", 20, 1) | constant("particles/e/mass", 3, 1))],
+        [(0, {"position/x": 21, "mass": 3})],
+        is_series=True,
+    ),
+    **{
+        f"a constant in Fortran's order, with the shape {shape}": Case(
+            {"tile": [4, 8]},
+            [
+                (
+                    0,
+                    {"meshes/E/x": mesh(1, 4, 8), "@meshes/E/dataOrder": "F"}
+                    | constant("meshes/E/y", 2, *shape),
+                )
+            ],
+            [(0, {"E/y": 2, "#E/y": (4, 8)})],
+            is_series=True,
+        )
+        for shape in [(8, 4), (4, 8)]
+    },
+    "a window that moves, with its axes named": Case(
+        PAIRS | {"moving": True, "axes": [-2, -1]},
+        [(step, window(step, 0.5, offset)) for step, offset in enumerate([0.0, 1.0, 1.0, 2.0])],
+        [(1, {"rho": 1, "target/rho": 2, "@rho/gridGlobalOffset": [0.0, 0.0]})],
+        is_series=True,
+        is_not_for="bridge",
+    ),
+    "a unit that changes, with the axes named": Case(
+        TILE | {"axes": [-2, -1]},
+        [(step, {"meshes/T": mesh(step, 3, 4, 4), "@meshes/T/unitSI": 10.0**step}) for step in range(2)],
+        [(0, {"#T": (3, 4, 4), "@T/unitSI": 1.0})],
+        "at step 1. Keep steady",
+        is_series=True,
+        ending="aborted",
+        is_not_for="bridge",
     ),
 }
 

@@ -12,8 +12,9 @@ import pytest
 
 from headrace import HeadraceError
 from headrace.bridge.service import run_bridge
+from headrace.launch.rundir import create_run
 from headrace.replay.service import Replay, ReplayOptions
-from headrace.replay.throttle import losses
+from headrace.replay.throttle import losses, with_counts
 
 STEPS = [0, 5, 10]  # by their names, 10 sorts before 5
 U = np.arange(3 * 4 * 6, dtype="f4").reshape(3, 4, 6)
@@ -120,6 +121,10 @@ WAYS = {
     "links": (linked, ["all.h5"], {"group": "out/%T"}),
     "npy in Fortran's order": (lambda: np.save("u.npy", np.asfortranarray(U)), ["u.npy"], AXIS),
     "npy by field": (lambda: each_step(lambda s, u: (np.save(f"u_{s}", u), np.save(f"t_{s}", s / 2))), ["u_%T.npy", "t_%T.npy"], {"kinds": TIMED}),
+    "each field with its coordinates": (lambda: each_step(lambda s, u: (h5(f"u{s}.h5", u=u, x=u[0]), h5(f"v{s}.h5", v=u, x=u[0]))), ["u%T.h5", "v%T.h5"], {}),
+    "a folder for each job": (lambda: each_step(lambda s, u: (Path(f"job{s // 10}").mkdir(exist_ok=True), np.savez(f"job{s // 10}/s{s}", u=u))), ["job0/s%T.npz", "job1/s%T.npz"], {}),
+    "named after its rank": (lambda: each_step(lambda s, u: np.save(f"u_0_0_{s}", u)), ["u_{member}_{rank}_%T.npy"], {}),
+    "all steps named after their rank": (lambda: np.save("u.0.npy", U), ["*.{rank}.npy"], AXIS),
     "npy of records": (records, ["a.npy"], AXIS | {"kinds": KIND.replace('"u"]', '"a/u"]\nrename = {"a/u" = "u"}')}),
     "npz": (lambda: np.savez_compressed("a", u=U, t=T, note="text", inputs={"a": 1}), ["a.npz"], AXIS | {"kinds": TIMED}),
     "kinds from Notepad": (lambda: np.savez("a", u=U), ["a.npz"], AXIS | {"kinds": "\ufeff" + KIND.replace("\n", "\r\n")}),
@@ -127,6 +132,8 @@ WAYS = {
     "BP, numbered": (lambda: bp("a.bp"), ["a.bp"], {"kinds": NUMBERED}),
     "openPMD by file": (lambda: openpmd("a_%T.h5"), ["a_%T.h5"], {"kinds": TIMED}),
     "openPMD by group": (lambda: openpmd("a.json"), ["a.json"], {}),
+    "openPMD under another suffix": (lambda: (openpmd("a.h5"), Path("a.h5").rename("a.hdf5")), ["a.hdf5"], {"kinds": TIMED}),
+    "openPMD by file, in BP4": (lambda: openpmd("a_%T.bp4"), ["a_%T.bp4"], {"kinds": TIMED}),
     "openPMD by variable": (lambda: openpmd("a.bp5", "variable_based"), ["a.bp5"], {"kinds": TIMED}),
 }  # fmt: skip
 
@@ -167,7 +174,7 @@ REFUSED = {
     "have the steps 0, 1, 2: `target_after` counts in those": (lambda: h5("a.h5", u=U), ["a.h5"], {"step_axis": 0}),
     r"same steps along axis 0: 'u \(3, 4, 6\)', 'x \(4,\)'": (lambda: h5("a.h5", u=U, x=np.ones(4)), ["a.h5"], AXIS | {"kinds": "[kinds.k]"}),
     "'n' is 2.5": (lambda: h5("a.h5", u=U, n=T), ["a.h5"], {"step_axis": 0, "kinds": NUMBERED}),
-    "step 5 twice": (lambda: h5("a.h5", u=U, n=[0, 5, 5]), ["a.h5"], {"step_axis": 0, "kinds": NUMBERED}),
+    "Both 's0?5' and 's0?5' in a.h5 are step 5": (lambda: h5("a.h5", **{"s5/u": U[0], "s05/u": U[0]}), ["a.h5"], {"group": "s%T"}),
     "has no number 't'": (by_step, ["run2_%T.h5"], {"kinds": TIMED}),
     "lacks 'u' and has 'v'": (lambda: (by_step(), h5("run2_15.h5", v=U[0])), ["run2_%T.h5"], {}),
     "only one has step 5": (lambda: (by_step(), np.save("v_0", U[0]), np.save("v_10", U[0])), ["run2_%T.h5", "v_%T.npy"], {}),
@@ -180,7 +187,7 @@ REFUSED = {
     "has steps of its own": (lambda: bp("a.bp"), ["a.bp"], AXIS),
     "no group like 'step%T', but 's0'": (lambda: h5("a.h5", **{"s0/u": U[0]}), ["a.h5"], {"group": "step%T"}),
     "`weight` needs a `max_weight`": (by_step, ["run2_%T.h5"], {"kinds": KIND + 'weight = "t"'}),
-    "never written at place 2 of its 3": (lambda: crashed(2, chunks=(2, 2, 6), compression="gzip"), ["a.h5"], AXIS),
+    r"never written at \(2, 0, 0\) of its \(3, 4, 6\)": (lambda: crashed(2, chunks=(2, 2, 6), compression="gzip"), ["a.h5"], AXIS),
     "never written: leave that file out": (lambda: crashed(0), ["a.h5"], AXIS),
     "has a part in part1.h5": (lambda: virtual(1), ["a.h5"], AXIS),
     "give it 3 steps along axis 0": (lambda: h5("a.h5", u=U, p=U[0]), ["a.h5"], {**AXIS, "kinds": KIND + 'shared = "p"'}),
@@ -212,7 +219,7 @@ def test_a_file_with_no_holes_is_read(save):
 )
 def test_a_check_raises_where_a_put_would(kinds, sentence):
     each_step(lambda step, u: h5(f"s{step}.h5", u=u.astype("f8" if step == 10 else "f4")))
-    read("s%T.h5", kinds=kinds)
+    Path("kinds.toml").write_text(kinds)
     with pytest.raises(HeadraceError, match=f"cannot go in {sentence}"):
         list(Replay(ReplayOptions(files=["s%T.h5"], declare=Path("kinds.toml"))).dry_run())
 
@@ -271,6 +278,43 @@ def test_each_rank_may_have_its_own_files_and_origin(monkeypatch):
     assert {replay.read(frame)["k"].declared.origin for frame in replay.series.frames()} == {(4, 0)}
 
 
+@pytest.mark.parametrize("rank", range(3))
+def test_ghosts_are_no_part_of_a_domain(rank, monkeypatch):
+    monkeypatch.setenv("HEADRACE_RANK", str(rank))
+    monkeypatch.setenv("HEADRACE_RANKS", "3")
+    np.save("u.npy", u := np.arange(2 * 10 * 6.0).reshape(2, 10, 6))
+    Path("kinds.toml").write_text("[kinds.k]\ndomain = true\ntile = [2, 2]\nghosts = [2, 1]")
+    replay = Replay(ReplayOptions(files=["u.npy"], declare=Path("kinds.toml"), step_axis=0))
+    put = next(replay.dry_run())["k"]
+    assert (put.declared.cut.domain, put.declared.origin) == ((6, 4), (2 * rank, 0))
+    np.testing.assert_equal(put.fields["u"][2:-2], u[0, 2 + 2 * rank : 4 + 2 * rank])
+
+
+@pytest.mark.parametrize(
+    ("pattern", "variables", "member", "rows"),
+    [
+        ("m{member}.h5", {"RANK": 3}, 1, slice(2, 4)),
+        ("m{member}.h5", {"RANK": 1, "MEMBER": 2}, 2, slice(2, 4)),
+        ("m{member}r{rank}.h5", {"RANK": 5}, 21, slice(4)),
+        ("m{rank}.h5", {"RANK": 2}, 2, slice(4)),
+        ("m0.h5", {"RANK": 0}, None, None),
+    ],
+)
+def test_each_member_of_one_job_reads_its_own_files(pattern, variables, member, rows, here, monkeypatch):
+    (here / "run").mkdir(mode=0o700)
+    create_run(here / "run", {"simulation": {"ranks": 6, "ranks_per_member": 2}})
+    for name, value in ({"RUN": here / "run", "RANKS": 6} | variables).items():
+        monkeypatch.setenv(f"HEADRACE_{name}", str(value))
+    for name, number in {"m0": 0, "m1": 1, "m2": 2, "m2r1": 21}.items():
+        h5(f"{name}.h5", u=U + 100 * number)
+    if member is None:
+        with pytest.raises(HeadraceError, match=r"give each its own files, by \{member\}"):
+            read(pattern, kinds=KIND + "domain = true", **AXIS)
+    else:
+        got = read(pattern, kinds=KIND + "domain = true", **AXIS)
+        np.testing.assert_equal([fields["u"] for _, fields in got], list(U[:, rows] + 100 * member))
+
+
 @pytest.mark.parametrize("name", ["run2_5.h5", "run2_%T.h5", "a.bp"])
 def test_a_bridge_that_is_given_a_file_points_here(name):
     by_step()
@@ -289,3 +333,17 @@ def test_only_new_losses_fail_a_replay_that_is_to_lose_nothing():
     for earlier, later in (None, None), (None, 7), (7, None):  # a count may be unknown for good
         assert losses(status(lost=earlier), status(2, lost=later)) == ["lost"]
     assert losses(status(), status(lost=None)) == losses(status(lost=7), status(2, lost=7)) == []
+
+
+def test_a_count_that_a_status_leaves_unknown_is_read_from_the_ledger(monkeypatch):
+    unknown = {"samples": {"dropped": {"thinned": 4, "link_lost": None}}, "lost_processes": 0}
+
+    def when_the_ledger_has(count):
+        exact = {"samples": {"dropped": {"thinned": 3} | ({"link_lost": count} if count else {})}}
+        monkeypatch.setattr("headrace.replay.throttle.status_of", lambda *_, **__: exact)
+        return with_counts(None, unknown)
+
+    for count in 0, 2:
+        first = when_the_ledger_has(count)
+        assert losses(first, unknown) == losses(first, when_the_ledger_has(count)) == []
+        assert losses(first, when_the_ledger_has(count + 1)) == ["link_lost"]

@@ -185,6 +185,50 @@ def test_files_far_larger_than_the_buffers_lose_nothing(tmp_path, ranks):
     assert (totals["used"], totals["dropped"]) == (2 * 58 * 16, {"no_target": 2 * 2 * 16})
 
 
+def test_steps_that_nearly_fill_a_buffer_lose_nothing(tmp_path):
+    np.save(tmp_path / "u.npy", np.ones((4, 512, 1024), "f4"))
+    (kinds := tmp_path / "kinds.toml").write_text("[kinds.u]\ntile = [128, 128]")
+    (hold := tmp_path / "out.hold").touch()
+    with headrace.LocalRun(
+        tmp_path / "run",
+        simulation=[
+            *HEADRACE,
+            "replay",
+            tmp_path / "u.npy",
+            "--step-axis",
+            "0",
+            "--declare",
+            kinds,
+            "--lose-nothing",
+        ],
+        training=[sys.executable, "-c", TRAIN, str(tmp_path / "out"), "32"],
+        settings={"staging": {"stock": "memory", "unseen_mb": 5}},
+        env=ENV,
+    ) as run:
+        until(lambda: any(each["fill"] > 0.3 for group in run.status().get("groups", ()) for each in group))
+        hold.unlink()
+        run.wait(PATIENCE_S)
+        assert not run.failures(), run.log_tail("rank-0")
+    totals = headrace.Ledger.open(tmp_path / "run").totals()
+    assert (totals["used"], totals["dropped"]) == (4 * 32, {})
+
+
+def test_a_step_that_is_saved_again_begins_another_attempt(tmp_path):
+    """The second attempt's values have a half."""
+    values = np.array([0, 1, 2, 2.5, 3.5, 4.5])
+    np.savez(tmp_path / "a.npz", u=values[:, None, None] + np.zeros((2, 2)), n=values // 1)
+    (kinds := tmp_path / "kinds.toml").write_text(
+        'step = "n"\n[kinds.tiles]\ntile = [2, 2]\ntarget_after = 1\n'
+        "[kinds.whole]\ndomain = true\ntarget_after = 1"
+    )
+    replay = [*HEADRACE, "replay", tmp_path / "a.npz", "--step-axis", "0", "--declare", kinds]
+    pairs = [
+        (kind, *(fields[name][1][0][0] for name in ("u", "target/u")))
+        for kind, _, _, fields, _ in map(json.loads, samples_from(tmp_path, "run", replay))
+    ]
+    assert pairs == [(kind, value, value + 1) for kind in ("tiles", "whole") for value in (0, 1, 2.5, 3.5)]
+
+
 def test_the_guide(tmp_path):
     GUIDE.save_files(tmp_path)
     said = shell(GUIDE.blocks("sh")[0], tmp_path)

@@ -42,6 +42,12 @@ class Array:
                 self.fill(int(rows[start]), out[start:stop])
         return out
 
+    def read_all(self) -> Values:
+        out = np.empty(self.shape, self.dtype)
+        if out.size:
+            self.fill(0, out)
+        return out
+
     def stacked(self) -> "Array":
         """View a local array of equal blocks as one, with a new first axis over its non-empty blocks."""
         assert self.blocks
@@ -62,6 +68,9 @@ class Frame(NamedTuple):
     scalar: Callable[[str], np.generic]
     is_openpmd: bool
     has_all_attributes: bool = True
+    is_stream: bool = (
+        True  # or else bare arrays, whose samples are a `Producer`'s, with no units of their own
+    )
 
 
 def choose(names: Iterable[str], kind: Kind, where: str) -> list[str]:
@@ -79,6 +88,13 @@ def choose(names: Iterable[str], kind: Kind, where: str) -> list[str]:
         f"{where} lacks {listed(missing) if missing else 'any array'} and has {listed(names)}: "
         "correct the kind, or set `optional = true` if only some steps have its arrays."
     )
+
+
+def as_json(value: Any, empty_text: str = "") -> Any:
+    """An attribute's value, or None if JSON cannot carry it."""
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist() if value.dtype.kind != "c" and np.isfinite(value).all() else None
+    return empty_text if value == "" else value or None
 
 
 def listed(names: Iterable[str]) -> str:

@@ -5,14 +5,16 @@ is in, and the ledger concludes which were skipped. service.py decides how the r
 """
 
 import logging
+from collections.abc import Mapping
+from functools import partial
 
 from headrace.bridge import openpmd
 from headrace.bridge.arrays import Frame
-from headrace.bridge.intake import Intake, PutArguments
+from headrace.bridge.intake import PutArguments
+from headrace.bridge.pipeline import Pipeline
 from headrace.bridge.plain import PlainFrames
 from headrace.bridge.progress import Progress
 from headrace.bridge.remembered import RememberedAttributes
-from headrace.bridge.rewinds import Rewinds
 from headrace.bridge.scalars import StreamScalars
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.step import Step
@@ -38,7 +40,7 @@ class Reservation:
         self._waiting: list[tuple[int, int]] = []  # the step of each put's last target, and its bytes
         self._step = self._reserved = 0
 
-    def to_reserve(self, step: int, puts: dict[str, tuple[int, int | None]]) -> int:
+    def to_reserve(self, step: int, puts: Mapping[str, tuple[int, int | None]]) -> int:
         """The bytes to reserve before a step's puts, or 0 if there is room already.
 
         `puts` has each kind's bytes, and for how many steps they wait for their last target.
@@ -61,10 +63,10 @@ class Bridge:
         self, out: Producer, settings: BridgeSettings, share: RowShare, *, holds_steps_out: bool
     ) -> None:
         self._out, self._settings = out, settings
-        self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
+        self._pipeline = Pipeline(settings, share)
         self._scalars = StreamScalars(settings.scalars)
         self._plain = PlainFrames(settings, self._scalars, holds_steps_out=holds_steps_out)
-        self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
+        self._reservation = Reservation()
         self._last_step = self.earlier_steps = 0  # the simulation's, and how many earlier streams had
         self.knows_earlier_steps = True  # or else `earlier_steps` counts only the streams that it has read
 
@@ -80,16 +82,15 @@ class Bridge:
                     continue
                 self._scalars.hear(step, count)
                 frames = self._frames(step, count, remembered)
-                loads = [(frame.step, self._read(frame)) for frame in frames]
+                loads = [(frame.step, self._pipeline.read(frame)) for frame in frames]
                 stream.release()
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
             progress.begin(step.number)
             if self._settings.step_variable or all(frame.is_openpmd for frame in frames):
-                self._rewinds.follow(count, [frame.step for frame in frames])
+                self._pipeline.rewinds.follow(count, [frame.step for frame in frames])
             for number, by_kind in loads:
-                self._rewinds.note_kinds(number, by_kind.keys())
-                self._put(number, by_kind)
+                self._put(number, self._pipeline.in_history(number, by_kind))
             self._out.relayed(stream.id, step.number, self._last_step)
             _tell_of_gap(due, step.number)
             due = step.number + 1
@@ -107,25 +108,16 @@ class Bridge:
             ]
         if self._settings.step is not None:
             raise HeadraceError("Remove `step` from the bridge's file: an openPMD iteration has its number.")
-        return openpmd.frames(step, self._scalars)
-
-    def _read(self, frame: Frame) -> dict[str, PutArguments]:
-        scalars = self._settings.scalars  # they may differ between an ensemble's members, which share batches
-        own = {name: value for name, value in frame.attributes.items() if name.strip("/") not in scalars}
-        frame = frame._replace(attributes=own)
-        return {intake.name: load for intake in self._intakes if (load := intake.read(frame))}
+        return openpmd.frames(step, partial(self._scalars.read, step))
 
     def _put(self, step: int, loads: dict[str, PutArguments]) -> None:
-        puts = {
-            kind: (load.nbytes, (load.options["target_after"] or 0) * (load.options["targets"] or 1))
-            for kind, load in loads.items()
-        }
+        puts = {kind: (load.nbytes, load.reach) for kind, load in loads.items()}
         if nbytes := self._reservation.to_reserve(step, puts):
             self._out.reserve(nbytes)
         for kind, load in loads.items():
             self._out._redeclare(kind, load.declared)
         for kind, load in loads.items():
-            self._out._put_part(step, kind, load.fields, (self._rewinds.possible, *load.layout))
+            self._out._put_part(step, kind, load.values, load.layout)
         self._last_step = step
 
 

@@ -30,13 +30,14 @@ class Rewinds:
                 self._advance(count - self._latest[0], step - self._latest[1])
             self._latest, self._has_gap = (count, step), False
 
-    def note_kinds(self, step: int, kinds: Set[str]) -> None:
-        """Call before each step's puts. If it brings a kind again, the step was thrown away and done anew."""
+    def note_kinds(self, step: int, kinds: Set[str]) -> bool:
+        """Call before each step's puts. Returns whether it brings a kind again: then it is done anew."""
         is_again = step == self._step and not self._kinds.isdisjoint(kinds)
         self.possible += is_again
         if is_again or step != self._step:
             self._step, self._kinds = step, set()
         self._kinds |= kinds
+        return is_again
 
     def _advance(self, outputs: int, steps: int) -> None:
         pace = Fraction(steps, max(1, outputs))

@@ -4,7 +4,7 @@ array's rows. docs/guides/adios2-and-openpmd.md explains each key.
 
 import tomllib
 from pathlib import Path
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -59,6 +59,35 @@ class Kind(Struct, forbid_unknown_fields=True, frozen=True):
         if self.species and self.target_after and not self.match:
             return self.rename.get("id", "id")
         return self.match
+
+
+class Declared(Struct, forbid_unknown_fields=True, frozen=True):
+    """The rest of `declare`'s arguments, which only a replay's file of kinds may have."""
+
+    axes: int | tuple[int, ...] | None = None
+    domain: bool | tuple[Positive, ...] = False  # true for the arrays' own size
+    coarsen: Positive = 1
+    origin: str | tuple[int, ...] | None = None  # a text names the dataset that has it
+    whole: bool = False
+    attributes: dict[str, Any] | None = None
+    shared: str | tuple[str, ...] = ()  # datasets or attributes
+    particles: dict[str, str] | None = None
+    match: str | None = None  # of those; without them, the bridge's settings have it
+    max_weight: Positive | None = None
+    weight: str | None = None  # the dataset or attribute that has it
+
+    def __post_init__(self) -> None:
+        if self.weight and not self.max_weight:
+            raise ValueError("`weight` needs a `max_weight`")
+
+    @property
+    def shared_names(self) -> list[str]:
+        return [name.strip("/") for name in ([self.shared] if isinstance(self.shared, str) else self.shared)]
+
+    @property
+    def uncut(self) -> list[str]:
+        """What every rank reads whole."""
+        return [*self.shared_names, *([self.weight.strip("/")] if self.weight else [])]
 
 
 class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):

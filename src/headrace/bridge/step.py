@@ -11,7 +11,7 @@ import numpy as np
 from adios2 import bindings as adios
 
 from headrace.bridge import long_double
-from headrace.bridge.arrays import Array, Attributes, Values
+from headrace.bridge.arrays import Array, Attributes, Values, as_json
 from headrace.core.columns import EMPTIED
 from headrace.core.errors import HeadraceError
 
@@ -120,7 +120,7 @@ class Step:
     def attributes(self, owner: str) -> Attributes:
         """The owner's attributes. One that JSON cannot carry is None."""
         plain = {
-            name.rpartition("/")[2]: _plain(self.attribute(name), self._empty_text)
+            name.rpartition("/")[2]: as_json(self.attribute(name), self._empty_text)
             for name in self.owners.get(owner, ())
         }
         outdated = self.outdated.get(owner, {})
@@ -129,6 +129,10 @@ class Step:
 
     def is_array(self, name: str) -> bool:
         return bool(self._io.InquireVariable(name).ShapeID() != adios.ShapeID.GlobalValue)
+
+    def shape(self, name: str) -> tuple[int, ...]:
+        """Empty unless it is a global array."""
+        return tuple(self._io.InquireVariable(name).Shape())
 
     def integer(self, name: str) -> int | None:
         """None unless the variable is one integer."""
@@ -233,9 +237,3 @@ def _fill_whole(read: Callable[[int, Values], None], holed: str, row: int, out: 
         read(row, out)
         if (cells[unsure] != MARK).any():
             raise HeadraceError(holed)
-
-
-def _plain(value: Any, empty_text: str) -> Any:
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist() if value.dtype.kind != "c" and np.isfinite(value).all() else None
-    return empty_text if value == "" else value or None

@@ -1,8 +1,8 @@
 """HDF5 and NumPy files: named arrays, with no notion of a step. The user says where the steps are."""
 
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -11,22 +11,19 @@ import numpy as np
 from headrace.bridge.arrays import Array, Frame, Values, choose, listed
 from headrace.bridge.settings import Kind
 from headrace.core.errors import HeadraceError
-from headrace.replay.files import STEP_MARK, Reader, library, marked, reading
-from headrace.replay.holes import Holes
+from headrace.replay.files import STEP_MARK, UNNUMBERED, library, marked, reading
 from headrace.replay.settings import ReplaySettings
 
 NUMBERS = "biufc"
-PACKING = ("scale_factor", "add_offset")  # netCDF's
 
 
 @dataclass(frozen=True)
 class Dataset:
     """An array of either library, or one member of its records."""
 
-    values: Any
+    values: Any  # in HDF5, a `Stored`
     member: str | None = None
     is_attribute: bool = False
-    holes: Holes | None = None  # in HDF5
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -56,28 +53,32 @@ class StepLayout:
     group: str | None
 
 
-@contextmanager
-def open_hdf5(layout: StepLayout, path: Path) -> Iterator[Reader]:
-    h5py, found = library("h5py", path), dict[str, Dataset]()
+def in_hdf5(layout: StepLayout, path: Path) -> Iterator[Frame]:
+    h5py, found, broken = library("h5py", path), dict[str, Dataset](), list[str]()
+    from headrace.replay import holes
 
-    def visit(name: str, node: Any, above: tuple[Any, ...]) -> None:
+    def note_attributes(prefix: str, node: Any) -> None:
         for key in node.attrs:
             if node.attrs.get_id(key).dtype.kind in NUMBERS and node.attrs.get_id(key).shape is not None:
-                found[f"{name}{key}"] = Dataset(np.asarray(node.attrs[key]), is_attribute=True)
-        if isinstance(node, h5py.Dataset):
-            found.update(_members(name.rstrip("/"), node, Holes(node)))
-        elif isinstance(node, h5py.Group):
-            for key in node:  # links too, which h5py's own walk leaves out
-                if (child := node.get(key)) is not None and child not in above:
-                    visit(f"{name}{key}/", child, (*above, node))
+                found[f"{prefix}{key}"] = Dataset(np.asarray(node.attrs[key]), is_attribute=True)
 
-    with h5py.File(path, "r", locking="best-effort") as file:
-        visit("", file, ())
-        yield _reader(layout, path, found)
+    with holes.open_file(path) as file:
+        note_attributes("", file)
+        for name, node in holes.walk(file, ""):
+            if node is None:
+                broken.append(name)
+                continue
+            note_attributes(f"{name}/", node)
+            if isinstance(node, h5py.Dataset):
+                found.update(_members(name, holes.Stored(file, name, node)))
+        if needed := [name for name in broken if _may_need(layout, name)]:
+            raise holes.broken_link(needed[0], path)
+        if layout.axis is not None:
+            _check_last_step(layout.axis, path, _taken(layout, path, found))
+        yield from _frames(layout, path, found)
 
 
-@contextmanager
-def open_npz(layout: StepLayout, path: Path) -> Iterator[Reader]:
+def in_npz(layout: StepLayout, path: Path) -> Iterator[Frame]:
     found: dict[str, Dataset] = {}
     with np.load(path) as file:
         for name in file:
@@ -86,48 +87,69 @@ def open_npz(layout: StepLayout, path: Path) -> Iterator[Reader]:
             except ValueError as error:
                 if "allow_pickle" not in str(error):  # objects, such as a dictionary of inputs, are no fields
                     raise
-    yield _reader(layout, path, found)
+    return _frames(layout, path, found)
 
 
-@contextmanager
-def open_npy(layout: StepLayout, name: str, path: Path) -> Iterator[Reader]:
-    yield _reader(layout, path, dict(_members(name, np.load(path, mmap_mode="r"))))
+def in_npy(layout: StepLayout, name: str, path: Path) -> Iterator[Frame]:
+    return _frames(layout, path, dict(_members(name, np.load(path, mmap_mode="r"))))
 
 
-def _members(name: str, values: Any, holes: Holes | None = None) -> list[tuple[str, Dataset]]:
+def _members(name: str, values: Any) -> list[tuple[str, Dataset]]:
     if values.dtype.names:
-        return [(f"{name}/{member}", Dataset(values, member, holes=holes)) for member in values.dtype.names]
-    return [(name, Dataset(values, holes=holes))]
+        return [(f"{name}/{member}", Dataset(values, member)) for member in values.dtype.names]
+    return [(name, Dataset(values))]
 
 
-def _reader(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> Reader:
-    numbers: list[int | None]
+def _may_need(layout: StepLayout, link: str) -> bool:
+    """Whether a step, or an array that is taken, may lie behind this link."""
+    parts, pattern = link.split("/"), layout.group.strip("/").split("/") if layout.group else []
+    for part, wanted in zip(parts, pattern, strict=False):
+        if not (marked(wanted, [part]) if STEP_MARK.search(wanted) else part == wanted):
+            return False
+    own = "/".join(parts[len(pattern) :])
+    return not own or _is_taken(layout, own) or any(name.startswith(f"{own}/") for name in _wanted(layout))
+
+
+def _wanted(layout: StepLayout) -> list[str]:
+    return [name.strip("/") for kind in layout.settings.kinds.values() for name in kind.take]
+
+
+def _is_taken(layout: StepLayout, name: str) -> bool:
+    takes_all = not all(kind.take for kind in layout.settings.kinds.values())
+    return takes_all or any(f"{name}/".startswith(f"{wanted}/") for wanted in _wanted(layout))
+
+
+def _frames(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> Iterator[Frame]:
     if layout.group:
-        pattern = layout.group.strip("/")
-        depth, by_group = pattern.count("/") + 1, dict[str, dict[str, Dataset]]()
-        for name, each in found.items():
-            parts = name.split("/")
-            own = "/".join(parts[depth:]) or name_of(pattern)  # a dataset may be numbered itself
-            by_group.setdefault("/".join(parts[:depth]), {})[own] = each
-        if not (groups := marked(pattern, list(by_group))):
-            raise HeadraceError(
-                f"{path} has no group like {pattern!r}, but {listed(by_group)}: correct --group."
-            )
-        common = {
-            name: each
-            for name, each in found.items()
-            if name in layout.settings.uncut or ("/" not in name and not np.prod(each.shape) > 1)
-        }
-        moments = [SavedStep(layout, path, common | by_group[name]) for _, name in groups]
-        numbers = [
-            moment.number() if layout.settings.step else n
-            for moment, (n, _) in zip(moments, groups, strict=True)
-        ]
+        steps = _in_groups(layout, layout.group.strip("/"), path, found)
+    elif layout.axis is None:
+        steps = [(UNNUMBERED, SavedStep(layout, path, found))]
     else:
-        places = [None] if layout.axis is None else range(count := _count_steps(layout, path, found))
-        moments = [SavedStep(layout, path, found, at, 0 if at is None else count) for at in places]
-        numbers = [moment.number() if layout.settings.step else None for moment in moments]
-    return Reader(numbers, lambda place, step: moments[place].frame(step))
+        count = next(iter(_taken(layout, path, found))).shape[layout.axis]
+        steps = [(UNNUMBERED, SavedStep(layout, path, found, at, count)) for at in range(count)]
+    for number, step in steps:
+        yield step.frame(step.number() if layout.settings.step else number)
+
+
+def _in_groups(
+    layout: StepLayout, pattern: str, path: Path, found: Mapping[str, Dataset]
+) -> list[tuple[int, "SavedStep"]]:
+    depth, by_group = pattern.count("/") + 1, dict[str, dict[str, Dataset]]()
+    for name, each in found.items():
+        parts = name.split("/")
+        own = "/".join(parts[depth:]) or name_of(pattern)  # a dataset may be numbered itself
+        by_group.setdefault("/".join(parts[:depth]), {})[own] = each
+    if not (groups := marked(pattern, list(by_group))):
+        raise HeadraceError(f"{path} has no group like {pattern!r}, but {listed(by_group)}: correct --group.")
+    for (number, name), (later, other) in pairwise(groups):
+        if number == later and not layout.settings.step:
+            raise HeadraceError(f"Both {name!r} and {other!r} in {path} are step {number}: keep only one.")
+    common = {
+        name: each
+        for name, each in found.items()
+        if name in layout.settings.uncut or ("/" not in name and not np.prod(each.shape) > 1)
+    }
+    return [(number, SavedStep(layout, path, common | by_group[name])) for number, name in groups]
 
 
 def name_of(pattern: str) -> str:
@@ -135,14 +157,13 @@ def name_of(pattern: str) -> str:
     return STEP_MARK.sub("", pattern.rpartition("/")[2]).strip("_-. ") or "data"
 
 
-def _count_steps(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> int:
-    axis, wanted = layout.axis or 0, [name for kind in layout.settings.kinds.values() for name in kind.take]
-    takes_all = not all(kind.take for kind in layout.settings.kinds.values())
-    arrays = _arrays_among(layout, found)
-    taken = [n for n in arrays if takes_all or any(f"{n}/".startswith(f"{w.strip('/')}/") for w in wanted)]
-    shapes = {name: found[name].shape for name in taken}
-    if not shapes:
-        raise HeadraceError(f"{path} has none of {listed(wanted)}, but {listed(arrays)}: correct `take`.")
+def _taken(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -> list[Dataset]:
+    """The arrays that the kinds take, which must have the same steps along the axis."""
+    axis, arrays = layout.axis or 0, _arrays_among(layout, found)
+    if not (shapes := {name: found[name].shape for name in arrays if _is_taken(layout, name)}):
+        raise HeadraceError(
+            f"{path} has none of {listed(_wanted(layout))}, but {listed(arrays)}: correct `take`."
+        )
     counts = {
         shape[axis] if len(shape) > 1 and -len(shape) <= axis < len(shape) else 0 for shape in shapes.values()
     }
@@ -152,7 +173,23 @@ def _count_steps(layout: StepLayout, path: Path, found: Mapping[str, Dataset]) -
             f"{listed(f'{name} {shape}' for name, shape in shapes.items())}. Correct --step-axis, name the "
             "fields in `take`, and those with one number a step in `scalars`."
         )
-    return counts.pop()
+    return [found[name] for name in shapes]
+
+
+def _check_last_step(axis: int, path: Path, taken: Collection[Dataset]) -> None:
+    """Where steps share their storage, those that the writer did not live to write show only as zeros."""
+
+    def is_blank(place: int) -> bool:
+        return not any(each.read(*[slice(None)] * (axis % len(each.shape)), place).any() for each in taken)
+
+    count = next(iter(taken)).shape[axis]
+    if any(each.values.shows_steps(axis % len(each.shape)) for each in taken if each.member is None):
+        return
+    if 0 < (end := next((at + 1 for at in reversed(range(count)) if not is_blank(at)), 0)) < count:
+        raise HeadraceError(
+            f"{path} has only zeros after {end} of its {count} steps, as if those were never written: leave "
+            "them out. If they are true, save each step in chunks of its own."
+        )
 
 
 def _arrays_among(layout: StepLayout, found: Mapping[str, Dataset]) -> list[str]:
@@ -172,7 +209,7 @@ class SavedStep:
     count: int = 0  # of those
 
     def frame(self, step: int) -> Frame:
-        return Frame(step, {}, self._arrays, self._scalar, is_openpmd=False)
+        return Frame(step, {}, self._arrays, self._scalar, is_openpmd=False, is_stream=False)
 
     def number(self) -> int:
         value = np.asarray(self._scalar(name := str(self.layout.settings.step)))
@@ -191,14 +228,11 @@ class SavedStep:
         }
 
     def _array(self, name: str) -> Array:
-        self._check_plain(name)
         dataset, index = self.found[name], list[slice | int]()
         shape = list(dataset.shape)
         if self.place is not None:
             del shape[axis := (self.layout.axis or 0) % len(shape)]
             index = [*[slice(None)] * axis, self.place]
-        if dataset.holes:
-            dataset.holes.check(f"{name!r} in {self.path}", max(0, len(index) - 1), self.place)
 
         def fill(row: int, out: Values) -> None:
             rows = slice(row, row + len(out))
@@ -206,11 +240,6 @@ class SavedStep:
                 out[...] = dataset.read(*index, rows) if len(index) == 1 else dataset.read(rows, *index[1:])
 
         return Array(tuple(shape), dataset.dtype, fill)
-
-    def _check_plain(self, name: str) -> None:
-        for key, neutral in zip(PACKING, (1, 0), strict=True):
-            if (packing := self.found.get(f"{name}/{key}")) and (packing.read() != neutral).any():
-                raise HeadraceError(f"{name!r} in {self.path} is packed with a {key}: save its true values.")
 
     def _scalar(self, name: str) -> Any:
         """One number or, for an `origin`, a few. Or an array that is not cut."""
@@ -220,14 +249,16 @@ class SavedStep:
             raise HeadraceError(
                 f"{self.path} has no number {name!r}, but {listed(small)}: correct the kinds."
             )
-        self._check_plain(name.strip("/"))
         settings = self.layout.settings
         with reading(f"{name!r} in {self.path}"):
             if name in settings.shared or (name in settings.uncut and np.prod(dataset.shape) > 1):
                 return self._uncut(name, dataset)
-            values = dataset.read().squeeze()
-        is_series = self.place is not None and values.shape == (self.count,) and not self._is_origin(name)
-        return values[self.place] if is_series else values[()]
+            sizes = [size for size in dataset.shape if size != 1]
+            if self.place is not None and sizes == [self.count] and not self._is_origin(name):
+                return dataset.read(*[slice(None)] * dataset.shape.index(self.count), self.place).squeeze()[
+                    ()
+                ]
+            return dataset.read().squeeze()[()]
 
     def _uncut(self, name: str, dataset: Dataset) -> Values:
         """Beside an axis of steps, only an attribute or a shared vector stays the same in all of them."""

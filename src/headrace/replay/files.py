@@ -1,28 +1,19 @@
-"""What every format's reader gives: a file as a list of saved steps."""
+"""What all formats have in common. Each only yields a file's steps, in the order written."""
 
 import re
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
 from importlib import import_module
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from headrace.bridge.arrays import Frame
 from headrace.core.errors import HeadraceError
 
 STEP_MARK = re.compile(r"%(?:0\d+)?T")  # as openPMD writes it
+UNNUMBERED = -1  # a frame's step, where the file does not say
 
-
-class Reader(NamedTuple):
-    """An open file."""
-
-    steps: list[int | None]  # the simulation's, or None where the file does not say
-    frame: Callable[[int, int], Frame]  # by its place among those, and the step that it is to be put as
-
-
-class Format(NamedTuple):
-    open: Callable[[Path], AbstractContextManager[Reader]]
-    is_stream: bool  # it is what a bridge or the plugin would have been given in the live run
+Format = Callable[[Path], Iterator[Frame]]  # a frame is valid until the next
 
 
 def library(name: str, path: Path) -> Any:

@@ -6,8 +6,8 @@ Files that have the same steps are *strands*, whose fields are put together: `u_
 import glob
 import os
 import re
-from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -19,11 +19,14 @@ from msgspec.structs import replace
 from headrace.bridge.arrays import Array, Frame, choose, listed
 from headrace.bridge.settings import Kind
 from headrace.core.errors import HeadraceError
-from headrace.replay import datasets, streams
+from headrace.replay import datasets, iterations
 from headrace.replay.datasets import StepLayout
-from headrace.replay.files import STEP_MARK, Format, library, marked, reading
+from headrace.replay.files import STEP_MARK, UNNUMBERED, Format, library, marked, reading
 
 FORMATS = "openPMD, HDF5, ADIOS2 BP, .npy or .npz"
+PIECES = re.compile(
+    rf"({STEP_MARK.pattern}|\{{rank\}}|\{{member\}}|\*|\?)"
+)  # of a name, that are not as typed
 
 
 class SavedFile(NamedTuple):
@@ -33,20 +36,32 @@ class SavedFile(NamedTuple):
 
 
 class Series:
-    def __init__(self, patterns: list[str], layout: StepLayout, every: int | None) -> None:
-        """`every` is the simulation's steps from one saved step to the next, where they are only counted."""
+    def __init__(
+        self, patterns: list[str], marks: Mapping[str, int], layout: StepLayout, every: int | None
+    ) -> None:
+        """`marks` are what `{rank}` and the like stand for. `every` is the simulation's steps from one saved
+        step to the next, where they are only counted."""
         self._layout, self._every, self._has_counted = layout, every, False
         by_name: dict[str, list[SavedFile]] = {}
         for pattern in patterns:
-            for step, path in _paths(pattern):
-                stem = datasets.name_of(Path(pattern if step is not None else path).stem)
+            filled = PIECES.sub(lambda piece: str(marks.get(piece[0], piece[0])), pattern)
+            numbered: list[SavedFile] = []
+            for step, path in _paths(filled):
+                stem = _field_name(Path(pattern).stem, marks, path.stem)
                 with reading(path):
                     file = self._survey(path, stem, step)
-                is_apart = step is not None or path.suffix.lower() == ".npy"
-                by_name.setdefault(pattern if step is not None else stem * is_apart, []).append(file)
+                if step is None:
+                    by_name.setdefault(stem * (path.suffix.lower() == ".npy"), []).append(file)
+                else:
+                    numbered.append(file)
+            if numbered:
+                # Files of the same name in another folder go on from those, as after a restart.
+                earlier = by_name.get(name := Path(pattern).name, [])
+                goes_on = set(_steps_of(earlier)).isdisjoint(_steps_of(numbered))
+                by_name.setdefault(name if goes_on else pattern, []).extend(numbered)
         self._strands = [self._in_order(files) for files in by_name.values()]
-        steps = [[step for file in strand for step in file.steps] for strand in self._strands]
-        self.steps, self.is_stream = steps[0], self._strands[0][0].format.is_stream
+        steps = list(map(_steps_of, self._strands))
+        self.steps = steps[0]
         for strand, own in zip(self._strands, steps, strict=True):
             if own != self.steps:
                 odd = min(set(own) ^ set(self.steps), default=own[0])
@@ -63,19 +78,22 @@ class Series:
             yield frames[0] if len(frames) == 1 else _joined(frames)
 
     def _survey(self, path: Path, stem: str, named: int | None) -> SavedFile:
-        layout = self._layout
-        form = _format_of(path, stem, layout)
-        if form.is_stream and (layout.axis is not None or layout.group):
-            raise HeadraceError(f"{path} has steps of its own: leave --step-axis and --group out.")
-        with form.open(path) as reader:
-            steps = reader.steps
+        layout, steps, is_stream = self._layout, [], False
+        for frame in (form := _format_of(path, stem, layout))(path):
+            if frame.is_openpmd and layout.settings.step:
+                raise HeadraceError(
+                    "Remove `step` from the file of kinds: an openPMD iteration has its number."
+                )
+            if (is_stream := frame.is_stream) and (layout.axis is not None or layout.group):
+                raise HeadraceError(f"{path} has steps of its own: leave --step-axis and --group out.")
+            steps.append(frame.step)
         if not steps:
             raise HeadraceError(f"{path} has no step: check that its writer closed it.")
-        if None not in steps:
-            return SavedFile(path, form, [step or 0 for step in steps])
+        if UNNUMBERED not in steps:
+            return SavedFile(path, form, steps)
         if named is not None and len(steps) == 1:
             return SavedFile(path, form, [named])
-        if named is None and (form.is_stream or layout.axis is not None):
+        if named is None and (is_stream or layout.axis is not None):
             self._has_counted = True
             return SavedFile(path, form, [place * (self._every or 1) for place in range(len(steps))])
         if named is not None:
@@ -91,7 +109,7 @@ class Series:
         )
 
     def _in_order(self, files: list[SavedFile]) -> list[SavedFile]:
-        """Within a file, the steps may go back as the simulation's did."""
+        """Within a file, the steps may go back or come again, as the simulation's did."""
         files = sorted(files, key=lambda file: file.steps[0])
         for earlier, later in pairwise(files):
             if max(earlier.steps) >= min(later.steps):
@@ -99,12 +117,22 @@ class Series:
                 raise HeadraceError(
                     f"Both {earlier.path} and {later.path} reach step {min(later.steps)}: {fix}."
                 )
-        for file in files:
-            if twice := [a for a, b in pairwise(file.steps) if a == b]:
-                raise HeadraceError(
-                    f"{file.path} has step {twice[0]} twice in a row: number its steps apart."
-                )
         return files
+
+
+def _steps_of(files: list[SavedFile]) -> list[int]:
+    return [step for file in files for step in file.steps]
+
+
+def _field_name(pattern: str, marks: Mapping[str, int], stem: str) -> str:
+    """Of the one array in a file: its name without the step, the rank and the member."""
+    wild = {"*": "(.*)", "?": "(.)"} | {mark: str(number) for mark, number in marks.items()}
+    pieces = (
+        wild.get(piece, r"\d+") if at % 2 else f"({re.escape(piece)})"
+        for at, piece in enumerate(PIECES.split(pattern))
+    )
+    found = re.fullmatch("".join(pieces), stem)
+    return datasets.name_of("".join(found.groups()) if found else stem)
 
 
 def _paths(pattern: str) -> list[tuple[int | None, Path]]:
@@ -124,38 +152,44 @@ def _paths(pattern: str) -> list[tuple[int | None, Path]]:
 
 
 def _format_of(path: Path, stem: str, layout: StepLayout) -> Format:
-    openpmd = Format(partial(streams.open_openpmd, layout.settings), is_stream=True)
     if path.is_dir():
         if not (path / "md.idx").exists():
             names = sorted(each.name for each in path.iterdir())
             raise HeadraceError(
                 f"{path} is a directory, with {listed(names)}: name files in {FORMATS}, with %T or *."
             )
-        is_openpmd = streams.is_openpmd_bp(path)
-        return openpmd if is_openpmd else Format(partial(streams.open_bp, layout.settings), is_stream=True)
+        library("adios2", path)
+        from headrace.replay import bp
+
+        return partial(bp.frames, layout.settings)
     match path.suffix.lower():
         case ".npy":
-            return Format(partial(datasets.open_npy, layout, stem), is_stream=False)
+            return partial(datasets.in_npy, layout, stem)
         case ".npz":
-            return Format(partial(datasets.open_npz, layout), is_stream=False)
+            return partial(datasets.in_npz, layout)
         case ".json" | ".toml":
-            return openpmd
+            return iterations.in_text
     if not (h5py := library("h5py", path)).is_hdf5(path):
-        raise HeadraceError(f"{path} is in none of the formats that can be replayed: save it as {FORMATS}.")
+        fix = "convert it to BP5, by adios2_reorganize" if path.suffix == ".bp" else f"save it as {FORMATS}"
+        raise HeadraceError(f"{path} is in none of the formats that can be replayed: {fix}.")
     with h5py.File(path, "r", locking="best-effort") as file:
-        is_openpmd = "openPMD" in file.attrs
-    return openpmd if is_openpmd else Format(partial(datasets.open_hdf5, layout), is_stream=False)
+        # Some files call themselves openPMD, and are laid out otherwise. Their user says how.
+        is_openpmd = "openPMD" in file.attrs and layout.axis is None and not layout.group
+    return iterations.in_hdf5 if is_openpmd else partial(datasets.in_hdf5, layout)
 
 
 def _frames(files: list[SavedFile]) -> Iterator[Frame]:
     for file in files:
-        with ExitStack() as opened:
+        with reading(file.path):
+            frames = file.format(file.path)
+        for step in file.steps:
             with reading(file.path):
-                reader = opened.enter_context(file.format.open(file.path))
-            for place, step in enumerate(file.steps):
-                with reading(file.path):
-                    frame = reader.frame(place, step)
-                yield frame
+                frame = next(frames, None)
+            if frame is None or frame.step not in (step, UNNUMBERED):
+                raise HeadraceError(f"{file.path} has changed while it was read: start again.")
+            yield frame._replace(step=step)
+        with reading(file.path):
+            next(frames, None)  # which closes it
 
 
 def _joined(frames: tuple[Frame, ...]) -> Frame:
@@ -164,7 +198,10 @@ def _joined(frames: tuple[Frame, ...]) -> Frame:
     def arrays(kind: Kind) -> dict[str, Array]:
         found: dict[str, Array] = {}
         for frame in frames:
-            own = frame.arrays(replace(kind, take=(), optional=True))
+            take = tuple(
+                name for name in kind.take if frame.arrays(replace(kind, take=(name,), optional=True))
+            )
+            own = frame.arrays(replace(kind, take=take, optional=True)) if take or not kind.take else {}
             if twice := sorted(found.keys() & own.keys()):
                 raise HeadraceError(f"Two of the files have {listed(twice)} at step {step}: give only one.")
             found |= own

@@ -11,6 +11,8 @@ from pathlib import Path
 from random import Random
 
 from headrace.bridge.arrays import Frame
+from headrace.bridge.intake import PutArguments
+from headrace.bridge.pipeline import Pipeline
 from headrace.bridge.service import RANK_MARK, _ranks_from_environment
 from headrace.bridge.settings import Kind, RowShare
 from headrace.core.errors import HeadraceError
@@ -23,9 +25,8 @@ from headrace.producer.rank import Rank
 from headrace.replay import throttle
 from headrace.replay.datasets import StepLayout
 from headrace.replay.files import STEP_MARK, reading
-from headrace.replay.putting import AsBridge, AsProducer, ReadPut
 from headrace.replay.series import Series
-from headrace.replay.settings import Declared, ReplaySettings
+from headrace.replay.settings import ReplaySettings
 from headrace.ring.layout import Geometry
 
 MEMBER_MARK = "{member}"
@@ -53,41 +54,25 @@ class Replay:
         self._options, settings = options, ReplaySettings.load(options.declare)
         if options.group and (options.step_axis is not None or len(STEP_MARK.findall(options.group)) != 1):
             raise HeadraceError("Give --group with one %T, as in step_%T, and with no --step-axis.")
-        rank, self._ranks = _number_in(*RANK_VARIABLES) or 0, _ranks_from_environment()
-        owned = {RANK_MARK in pattern for pattern in options.files}
-        if len(owned) > 1:
-            raise HeadraceError("Write {rank} in the names of all the files, or of none.")
-        share = RowShare(0, 1) if owned.pop() else RowShare(rank, self._ranks)
-        if share.rank >= share.ranks:
-            raise HeadraceError(f"This is rank {rank}: set HEADRACE_RANKS to how many share the files.")
-        member = os.environ.get(MEMBER_VARIABLE, "0")
-        patterns = [each.replace(RANK_MARK, str(rank)).replace(MEMBER_MARK, member) for each in options.files]
-        self.series = Series(patterns, StepLayout(settings, options.step_axis, options.group), options.every)
+        marks, share = _place(options)
+        layout = StepLayout(settings, options.step_axis, options.group)
+        self.series = Series(options.files, marks, layout, options.every)
         if options.epochs > 1 and self.series.steps[0] >= self.series.steps[-1]:
             raise HeadraceError("These files end at no later step than they begin: leave --epochs out.")
-        self._scalars = settings.bridge.scalars
         self._window_steps = max(
             _saved_steps_in_window(*each, self.series.steps) for each in settings.kinds.items()
         )
-        self._readers = {
-            name: AsBridge(name, kind, share)
-            if self.series.is_stream and settings.declared[name] == Declared()
-            else AsProducer(name, kind, settings.declared[name], share, self.series.is_stream)
-            for name, kind in settings.kinds.items()
-        }
+        self._pipeline, self._count = Pipeline(settings.bridge, share, settings.declared), 0
 
-    def read(self, frame: Frame) -> dict[str, ReadPut]:
-        own = {
-            name: value for name, value in frame.attributes.items() if name.strip("/") not in self._scalars
-        }
-        frame, puts = frame._replace(attributes=own), {}
-        for name, reader in self._readers.items():
-            with reading(f"step {frame.step}"), _as_sentence(name, frame.step):
-                if put := reader.read(frame):
-                    puts[name] = put
-        return puts
+    def read(self, frame: Frame) -> dict[str, PutArguments]:
+        """Call it for every frame, in order."""
+        with reading(f"step {frame.step}"):
+            puts = self._pipeline.read(frame)
+        self._pipeline.rewinds.follow(self._count, [frame.step])
+        self._count += 1
+        return self._pipeline.in_history(frame.step, puts)
 
-    def dry_run(self) -> Iterator[dict[str, ReadPut]]:
+    def dry_run(self) -> Iterator[dict[str, PutArguments]]:
         """Puts each step in a small ring that nobody reads, so that it raises wherever `run` would."""
         geometry, stopwatch = Geometry(), Stopwatch(lambda: 0.0)
         rank = Rank(Config(), 0, bytearray(geometry.data_at + MB), geometry, stopwatch, Random(0))
@@ -97,7 +82,7 @@ class Replay:
                 with _as_sentence(name, frame.step):
                     rank.kinds.revise(name, put.declared.attributes)
                     rank.declare(name, put.declared)
-                    rank.put(frame.step, name, put.fields, put.layout)
+                    rank.put(frame.step, name, put.values, put.layout)
             yield puts
 
     def run(self) -> None:
@@ -105,12 +90,13 @@ class Replay:
         if options.lose_nothing:
             throttle.check_settings(run)
         with Producer(options.run_dir) as out:
-            brake = options.lose_nothing and throttle.Brake(run, out, self._ranks, self._window_steps)
+            ranks = _ranks_from_environment()
+            brake = options.lose_nothing and throttle.Brake(run, out, ranks, self._window_steps)
             due_at, reserved = time.monotonic(), 0
             for frame in (frame for _ in range(options.epochs) for frame in self.series.frames()):
                 puts = self.read(frame)
                 if brake:
-                    brake.await_room()
+                    brake.await_room(frame.step, puts.values())
                 need = (self._window_steps + 1) * sum(put.nbytes for put in puts.values())
                 if (need := need + (brake.room_bytes if brake else 0)) > reserved:
                     out.reserve(reserved := int(HEADROOM * need))
@@ -121,11 +107,35 @@ class Replay:
                 for name, put in puts.items():
                     with _as_sentence(name, frame.step):
                         out._redeclare(name, put.declared)
-                        receipt = out._put_part(frame.step, name, put.fields, put.layout)
+                        receipt = out._put_part(frame.step, name, put.values, put.layout)
                     if brake:
-                        brake.note(receipt, put.staged_bytes)
+                        brake.note(receipt, put)
             if brake:
-                brake.await_room(is_end=True)
+                brake.await_end()
+
+
+def _place(options: ReplayOptions) -> tuple[dict[str, int], RowShare]:
+    """What the marks in the files' names stand for, and which of their rows this rank reads."""
+    if len(owned := {RANK_MARK in pattern for pattern in options.files}) > 1:
+        raise HeadraceError("Write {rank} in the names of all the files, or of none.")
+    has_own_files, names_member = owned.pop(), any(MEMBER_MARK in pattern for pattern in options.files)
+    has_run = options.run_dir or os.environ.get("HEADRACE_RUN")  # a check needs none
+    per_member = Run.for_rank(options.run_dir).config.simulation.ranks_per_member if has_run else 0
+    rank, ranks, member = (
+        _number_in(*RANK_VARIABLES) or 0,
+        _ranks_from_environment(),
+        _number_in(MEMBER_VARIABLE),
+    )
+    if per_member and member is None and names_member:  # one job has all the members
+        member, rank = divmod(rank, per_member)
+    elif per_member and member is None and not has_own_files and ranks > per_member:
+        raise HeadraceError(
+            "This job has several members: give each its own files, by {member} in their name."
+        )
+    share = RowShare(0, 1) if has_own_files else RowShare(rank, min(ranks, per_member or ranks))
+    if share.rank >= share.ranks:
+        raise HeadraceError(f"This is rank {rank}: set HEADRACE_RANKS to how many share the files.")
+    return {RANK_MARK: rank, MEMBER_MARK: member or 0}, share
 
 
 @contextmanager

@@ -7,37 +7,8 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
-from headrace.bridge.settings import COUNT, BridgeSettings, Kind, Positive
+from headrace.bridge.settings import COUNT, BridgeSettings, Declared, Kind
 from headrace.core.errors import HeadraceError
-
-
-class Declared(Struct, forbid_unknown_fields=True, frozen=True):
-    """What only a `Producer` can say of a kind."""
-
-    axes: int | tuple[int, ...] | None = None
-    domain: bool | tuple[Positive, ...] = False  # true for the arrays' own size
-    coarsen: Positive = 1
-    origin: str | tuple[int, ...] | None = None  # a text names the dataset that has it
-    whole: bool = False
-    attributes: dict[str, Any] | None = None
-    shared: str | tuple[str, ...] = ()  # datasets or attributes
-    particles: dict[str, str] | None = None
-    match: str | None = None  # of those; without them, the bridge's settings have it
-    max_weight: Positive | None = None
-    weight: str | None = None  # the dataset or attribute that has it
-
-    def __post_init__(self) -> None:
-        if self.weight and not self.max_weight:
-            raise ValueError("`weight` needs a `max_weight`")
-
-    @property
-    def shared_names(self) -> list[str]:
-        return [name.strip("/") for name in ([self.shared] if isinstance(self.shared, str) else self.shared)]
-
-    @property
-    def uncut(self) -> list[str]:
-        """What every rank reads whole."""
-        return [*self.shared_names, *([self.weight.strip("/")] if self.weight else [])]
 
 
 def _declared_keys(kind: dict[str, Any]) -> list[str]:
