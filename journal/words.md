@@ -168,3 +168,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | the holder (`ring/holder.py`); the witness (`producer/witness.py`); notes in `.left`; `open_s` | [a note that counts, and "not shown"](no-holder-no-witness.md) |
 | searching queued jobs' scripts (`launch/slurm/chain.py`) | [`--simulation-job`](jobs-are-told.md) |
 | `launch/process_tree.py` | `transport/process_tree.py`, since a bridge ends its writer by it too |
+| `AsProducer` and `AsBridge` (`replay/putting.py`); `replay/streams.py`; `Holes` | [`bridge/pipeline.py`; `replay/bp.py` and `iterations.py`; `Stored`](replay-only-reads.md) |
