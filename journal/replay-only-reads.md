@@ -71,7 +71,7 @@ All were written by one rank. Each took under a second either way, so they say n
 | Lead | Now |
 |---|---|
 | openPMD-api skips records, and big-endian data; `.hdf5` as a suffix | Read through h5py |
-| A restart's two folders | Files of one name with different steps are one series |
+| A restart's two folders | Files of one name whose steps do not overlap are one series |
 | An index of more links than open files; a master file behind a symbolic link; external storage; `%b` in a source | Read, and checked |
 | A filter that HDF5 lacks; BP3 | Still not read, but the sentence names the cause or the cure |
 | A series of scalars was read whole for each step | Only its place is read |

@@ -150,67 +150,39 @@ def test_saved_openpmd_gives_the_samples_that_a_bridge_gave(tmp_path):
     assert samples_from(tmp_path, "replayed", replay, ranks=2) == live
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-def test_files_far_larger_than_the_buffers_lose_nothing(tmp_path, ranks):
-    np.save(tmp_path / "u.npy", np.zeros((60, 64, 64)))
-    (kinds := tmp_path / "kinds.toml").write_text(
-        "[kinds.u]\ndomain = true\ntile = [16, 16]\ntarget_after = 2"
-    )
-    replay = [
-        *HEADRACE,
-        "replay",
-        tmp_path / "u.npy",
-        "--step-axis",
-        "0",
-        "--declare",
-        kinds,
-        "--epochs",
-        "2",
-    ]
-    (hold := tmp_path / "out.hold").touch()
+def replay_without_loss(here, u, kind, unseen_mb, epochs=1, ranks=1):
+    """The trainer begins only once a buffer is filling. Returns what was used, and what was dropped."""
+    np.save(here / "u.npy", u)
+    (kinds := here / "kinds.toml").write_text(f"[kinds.u]\n{kind}")
+    replay = [*HEADRACE, "replay", here / "u.npy", "--step-axis", "0", "--declare", kinds]
+    (hold := here / "out.hold").touch()
     with headrace.LocalRun(
-        tmp_path / "run",
-        simulation=[*replay, "--lose-nothing"],
+        here / "run",
+        simulation=[*replay, "--epochs", str(epochs), "--lose-nothing"],
         ranks=ranks,
         feeders=ranks,
-        training=[sys.executable, "-c", TRAIN, str(tmp_path / "out"), "32"],
-        settings={"staging": {"stock": "memory", "unseen_mb": 2}},
+        training=[sys.executable, "-c", TRAIN, str(here / "out"), "32"],
+        settings={"staging": {"stock": "memory", "unseen_mb": unseen_mb}},
         env=ENV,
     ) as run:
         until(lambda: any(each["fill"] > 0.3 for group in run.status().get("groups", ()) for each in group))
         hold.unlink()
         run.wait(PATIENCE_S)
         assert not run.failures(), run.log_tail("rank-0")
-    totals = headrace.Ledger.open(tmp_path / "run").totals()
-    assert (totals["used"], totals["dropped"]) == (2 * 58 * 16, {"no_target": 2 * 2 * 16})
+    totals = headrace.Ledger.open(here / "run").totals()
+    return totals["used"], totals["dropped"]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_files_far_larger_than_the_buffers_lose_nothing(tmp_path, ranks):
+    kind = "domain = true\ntile = [16, 16]\ntarget_after = 2"
+    fates = replay_without_loss(tmp_path, np.zeros((60, 64, 64)), kind, 2, epochs=2, ranks=ranks)
+    assert fates == (2 * 58 * 16, {"no_target": 2 * 2 * 16})
 
 
 def test_steps_that_nearly_fill_a_buffer_lose_nothing(tmp_path):
-    np.save(tmp_path / "u.npy", np.ones((4, 512, 1024), "f4"))
-    (kinds := tmp_path / "kinds.toml").write_text("[kinds.u]\ntile = [128, 128]")
-    (hold := tmp_path / "out.hold").touch()
-    with headrace.LocalRun(
-        tmp_path / "run",
-        simulation=[
-            *HEADRACE,
-            "replay",
-            tmp_path / "u.npy",
-            "--step-axis",
-            "0",
-            "--declare",
-            kinds,
-            "--lose-nothing",
-        ],
-        training=[sys.executable, "-c", TRAIN, str(tmp_path / "out"), "32"],
-        settings={"staging": {"stock": "memory", "unseen_mb": 5}},
-        env=ENV,
-    ) as run:
-        until(lambda: any(each["fill"] > 0.3 for group in run.status().get("groups", ()) for each in group))
-        hold.unlink()
-        run.wait(PATIENCE_S)
-        assert not run.failures(), run.log_tail("rank-0")
-    totals = headrace.Ledger.open(tmp_path / "run").totals()
-    assert (totals["used"], totals["dropped"]) == (4 * 32, {})
+    u = np.ones((4, 512, 1024), "f4")
+    assert replay_without_loss(tmp_path, u, "tile = [128, 128]", 5) == (4 * 32, {})
 
 
 def test_a_step_that_is_saved_again_begins_another_attempt(tmp_path):

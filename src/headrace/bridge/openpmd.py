@@ -89,8 +89,9 @@ def _arrays(step: Paths, base: str, index: int, kind: Kind) -> dict[str, Array]:
         within = particles.removeprefix(root)  # if the particles lie among the meshes
         offered = {name for name in _components(step, root) if not (within and name.startswith(within))}
         names = choose(offered, kind, f"Iteration {index}")
-        shape_of = partial(_mesh_shape, step, root)
-        return _cropped({name: _component(step, root, name, shape_of) for name in names})
+        return _cropped(
+            {name: _component(step, root, name, partial(_mesh_shape, step, root)) for name in names}
+        )
 
     root = f"{particles}{kind.species}/"
     offered = {name for name in _components(step, root) if not name.startswith("particlePatches/")}
@@ -101,9 +102,13 @@ def _arrays(step: Paths, base: str, index: int, kind: Kind) -> dict[str, Array]:
             "correct the kind, or set `optional = true` if only some steps have it."
         )
     names = choose(offered, kind, f"The species {kind.species!r} in iteration {index}")
-    rows = next(_shapes(step, root, [*names, *sorted(offered)]), None)
-    # A constant has a row for each particle. FBPIC gives it the shape [1], and openPMD 2 may give it none.
-    component = partial(_component, step, root, shape_of=lambda _, own: own if rows is None else rows[:1])
+    some = next(_shapes(step, root, [*names, *sorted(offered)]), None)
+
+    def shape_of(_: str, own: Shape | None) -> Shape | None:
+        """A constant has a row for each particle. FBPIC gives it the shape [1], and openPMD 2 none."""
+        return some[:1] if some and own in (None, (1,)) else own
+
+    component = partial(_component, step, root, shape_of=shape_of)
     if any(wanted.startswith("positionOffset") for wanted in kind.take):
         return {name: component(name) for name in names}
     arrays = {name: component(name) for name in names if not name.startswith("positionOffset")}

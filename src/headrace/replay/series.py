@@ -56,8 +56,8 @@ class Series:
                     numbered.append(file)
             if numbered:
                 # Files of the same name in another folder go on from those, as after a restart.
-                earlier = by_name.get(name := Path(pattern).name, [])
-                goes_on = set(_steps_of(earlier)).isdisjoint(_steps_of(numbered))
+                earlier, own = _steps_of(by_name.get(name := Path(pattern).name, [])), _steps_of(numbered)
+                goes_on = not earlier or max(earlier) < min(own) or max(own) < min(earlier)
                 by_name.setdefault(name if goes_on else pattern, []).extend(numbered)
         self._strands = [self._in_order(files) for files in by_name.values()]
         steps = list(map(_steps_of, self._strands))

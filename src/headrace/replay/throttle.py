@@ -1,8 +1,8 @@
 """For `--lose-nothing`: the program waits between steps until the run has room. `put` still never waits.
 
 A stager's fill is known only with a delay. So what has been put, and has yet to be settled in the ring, is
-bounded too, by a part of the smallest buffer. Steps that are larger than that part go one at a time: each
-waits until the fill shows those before it, and leaves room for it.
+bounded too, by a part of the smallest buffer. That does not bound large steps, so each of those waits until
+the fill, and the puts that it may not show yet, leave room for it.
 """
 
 import math
@@ -162,7 +162,8 @@ class Brake:
         may_settle = live and live[0].place < self._place - self._window_steps
         unshown = sum(put.nbytes for put in live if (put.shown_at or 0) > self._asked_at)
         unshown += self._left_bytes if self._left else 0
-        may_overflow = step is not None and unshown and fill + (unshown + nbytes) / own > BRIM
+        is_large = (self._window_steps + 1) * nbytes > FULL * own  # or else `room` is bound enough
+        may_overflow = is_large and unshown and fill + (unshown + nbytes) / own > BRIM
         return "earlier steps to reach the stagers" if (is_crowded and may_settle) or may_overflow else ""
 
     def _follow_ring(self) -> None:
