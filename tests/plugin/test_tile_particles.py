@@ -201,9 +201,9 @@ def test_a_cell_s_particles_go_with_the_block_in_which_it_begins(write):
     feeders, said = write(program)
     feeders.run(1)
     begun = {}
-    for *_, sample in feeders.samples:
-        within = sample["e/cell"] - sample["@position"]
-        begun[tuple(sample["@position"])] = ((within >= 0) & (within < 2)).all(1).sum()
+    for _, corner, *_, sample in feeders.samples:
+        within = sample["e/cell"] - corner
+        begun[corner] = ((within >= 0) & (within < 2)).all(1).sum()
     assert (said, begun) == ("", dict.fromkeys([(0, 0), (2, 0), (0, 2), (2, 2)], 4))
 
 
