@@ -8,7 +8,7 @@
 
 **Fix.** Its name has the founding too. Saves from before are still found, since each one's place is on record.
 
-**Cost.** A run that was begun anew under format 8 has its old saves in the shared folder, so both runs must be named to `prune` until it has closed once more.
+**Cost.** A run that was begun anew under format 8 has its old saves in the shared folder, where it loads them. `prune` takes those of them that its record names as replaced, which are the last eight. To prune the old run, both must be named until the new one has closed once more.
 
 **K6 and 1021.** `prune` cannot know of a copy that was made by `cp`. So it only lists until it is given `--delete`, and a run deletes nothing outside its own directory by itself. Deleting at each close would end 1021, and take every backup's samples.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `Run.own_key` has both. The roll call, `go-on`, the custody note's seat, the links and a process's own tables use it, and `replaced-keepers.json` notes the founding. `Run.key` is left for what serves both runs: rings, local addresses, and the note of runs that have closed on a machine.
 
-**Cost.** The note has one more field; an older one is believed as before. After the upgrade, the keepers of a run with a founding wait for each other once, as after a reboot.
+**Cost.** The note has one more field; an older one is believed as before. A custody note names its own seat, so one of format 8 still counts.
 
 **Test.** `test_a_leftover_keeper_is_not_heard...` and `test_the_old_runs_replacements...`, in `tests/cli/test_init_anew.py`.

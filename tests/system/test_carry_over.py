@@ -79,6 +79,18 @@ def test_a_closed_run_is_resumed_though_its_only_commit_pointer_on_disk_is_lost(
     assert after["samples"]["offered"] == 2 * before["samples"]["offered"]
 
 
+def test_a_run_from_anew_loads_and_prunes_only_its_own_save_in_the_folder_that_it_once_shared(tmp_path):
+    job(run := tmp_path / "run", 0, nodes=1, carry_over_dir=str(tmp_path / "scratch"))
+    (own,) = files_with_samples(tmp_path)
+    (predecessors := own.with_name("0" * 16 + own.name[16:])).touch()
+    (settings := run / "run.toml").write_text(settings.read_text().replace("[run]", "[run]\nfounding = 9", 1))
+    assert str(own) not in headrace_says("prune", run)
+    status = job(run, 1, nodes=1, carry_over_dir=str(tmp_path / "scratch"))
+    headrace_says("prune", run, "--delete")
+    assert predecessors.exists() and not own.exists()
+    assert len(headrace.SavedSamples(run)) == status["samples"]["used"]
+
+
 def test_prune_spares_the_save_of_an_unclosed_copy_while_the_originals_keepers_answer(tmp_path):
     from tests.system.rig import until  # which this file cannot import as a script
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.core.stored.eras import SampleSave
-from headrace.ledger.reading import read_saves
+from headrace.ledger.reading import read_log_state, read_saves
 from headrace.ledger.source import Source
 from headrace.storage.sample_files import FileName, Folder, names_in
 from headrace.transport.keepers import Replies
@@ -23,6 +23,7 @@ class _SavesOnRecord(NamedTuple):
     folder: Path
     saves: list[SampleSave]
     may_be_open: bool
+    replaced: Sequence[SampleSave] = ()  # the last few that it has done with
 
 
 def spare_files(runs: Sequence[Run]) -> list[Path]:
@@ -33,7 +34,14 @@ def spare_files(runs: Sequence[Run]) -> list[Path]:
     folders = [Folder(run).path.resolve() for run in runs]
     files = [(folder, name) for folder in sorted(set(folders)) for name in names_in(folder)]
     records = list(map(_record_of, runs, folders))
-    return [folder / str(name) for folder, name in files if not _is_needed(folder, name, records)]
+    # Up to format 8, a run from `init --anew` saved among its predecessor's files. Its record tells its own.
+    for run, record in zip(runs, records, strict=True):
+        if (shared := record.folder.with_name(f"run-{run.config.run.id}")) not in folders:
+            own = [*record.saves, *record.replaced]
+            files += [(shared, name) for name in names_in(shared) if any(map(name.is_of, own))]
+    return [
+        folder / str(name) for folder, name in dict.fromkeys(files) if not _is_needed(folder, name, records)
+    ]
 
 
 def _record_of(run: Run, folder: Path) -> _SavesOnRecord:
@@ -44,7 +52,7 @@ def _record_of(run: Run, folder: Path) -> _SavesOnRecord:
         if doubts := (source := Source.with_records(run, at_hand=True)).doubts():
             raise HeadraceError(f"{doubts[0]} Start the keepers, or copy their latest directories here.")
         return _SavesOnRecord(folder, own + source.follow(read_saves), may_be_open=True)
-    return _SavesOnRecord(folder, own, may_be_open=False)
+    return _SavesOnRecord(folder, own, False, source.follow(read_log_state).past.replaced)
 
 
 def _is_needed(folder: Path, name: FileName, records: list[_SavesOnRecord]) -> bool:
@@ -59,5 +67,5 @@ def _is_needed(folder: Path, name: FileName, records: list[_SavesOnRecord]) -> b
     return (
         any(name.is_of(save) and name.stager not in save.drawn for each in records for save in each.saves)
         or any(is_later(each) for each in records if each.may_be_open)
-        or all(is_later(each) for each in records if each.folder == folder)
+        or min((is_later(each) for each in records if each.folder == folder), default=False)
     )
