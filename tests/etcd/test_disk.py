@@ -2,6 +2,7 @@ import errno
 import math
 import os
 import shutil
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -250,3 +251,18 @@ def test_a_disk_is_failing_from_a_refused_write_or_note_until_the_next_that_work
         assert not write() and disk.is_failing()
         path.rmdir()
         assert write() and not disk.is_failing()
+
+
+def test_segments_that_come_while_one_is_being_synced_are_synced_together(loop, disk, monkeypatch):
+    first, *others = files = [new_file(number=number) for number in range(1, 6)]
+    together, results = threading.Barrier(len(others), timeout=60), []
+
+    def fsync(file):
+        if not isinstance(file, int) and first[0].name not in file.name:
+            together.wait()
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    for file, data in *files, others[0]:
+        disk.write(file, data, results.append)
+    loop.until(lambda: len(results) == 6)
+    assert all(results) and all(np.array_equal(loop.call(disk.read, file), data) for file, data in files)

@@ -31,7 +31,7 @@ from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 RETRY_S = 0.1
 STILL_READER_S = 15.0  # the system's buffers hide a slow link's progress for a while
 SLOW_READER_S = 600.0  # how much longer than usual a file may take, if its reader keeps taking bytes
-MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
+MOST_WAITING = 16  # segments that peers have handed in, and that our disk has yet to write
 
 # The bytes; whether every keeper has said that it has none; and whether they are on our disk.
 ReadDone = Callable[[Bytes | None, bool, bool], None]

@@ -22,6 +22,7 @@ import time
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -53,6 +54,7 @@ CHUNK_BYTES = 4 << 20
 # A larger file is synced less often, if the disk is fast: its donors hold what it has not taken, and its
 # run's versions are too long to notice so short a wait for etcd's log. See journal/teams.md.
 LARGE_BYTES, LARGE_SYNC_EVERY_S = 1 << 30, 0.025
+MOST_TOGETHER = 16  # segments that are written at once
 MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
 
 OnError = Callable[[OSError], None]
@@ -75,6 +77,42 @@ class JobQueue:
         if self._jobs:
             self._host.in_thread(self._jobs[0][0], self._finished)
         done(result)
+
+
+class GroupedWrites:
+    """The writes that come while others are under way go together, as one job of a queue.
+
+    Each takes two syncs, so one by one a slow disk would fall ever further behind a run's segments.
+    """
+
+    def __init__(self, queue: JobQueue) -> None:
+        self._queue, self._is_busy = queue, False
+        self._waiting: dict[FileRef, Callable[[], bool]] = {}  # one write does for all of the same file
+        self._askers: list[tuple[FileRef, Callable[[bool], None]]] = []
+
+    def add(self, file: FileRef, write: Callable[[], bool], done: Callable[[bool], None]) -> None:
+        self._waiting[file] = write
+        self._askers.append((file, done))
+        if not self._is_busy:
+            self._start()
+
+    def _start(self) -> None:
+        writes, askers, self._waiting, self._askers = self._waiting, self._askers, {}, []
+
+        def write_all() -> dict[FileRef, bool]:
+            first, *others = writes
+            with ThreadPoolExecutor(MOST_TOGETHER - 1) as pool:  # it makes threads only as they are needed
+                futures = {file: pool.submit(writes[file]) for file in others}
+                return {first: writes[first]()} | {file: each.result() for file, each in futures.items()}
+
+        def written(results: dict[FileRef, bool]) -> None:
+            self._start()
+            for file, done in askers:
+                done(results[file])
+
+        self._is_busy = bool(writes)
+        if writes:
+            self._queue.add(write_all, written)
 
 
 class DamagedFiles:
@@ -137,6 +175,7 @@ class FileDisk:
         """`before_note` is called, on a thread, before each write of head.json. Stagers write in `saves`."""
         self._host, self._before_note = host, before_note
         self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
+        self._segments = GroupedWrites(self._queues["segment"])
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
         self._noting = self._failing = False
@@ -192,7 +231,11 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._queues[file.kind].add(lambda: _store(path, file, data, self._damaged, self._on_error), written)
+        store = partial(_store, path, file, data, self._damaged, self._on_error)
+        if file.kind == "segment":
+            self._segments.add(file, store, written)
+        else:
+            self._queues[file.kind].add(store, written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         def loaded(data: Bytes | None) -> None:

@@ -40,7 +40,7 @@ KEEPER_TROUBLES = {  # by a keeper's state: what it means, and what to do
     ),
     "disk_hung": ("has a disk that does not answer", "mend that disk"),
     "disk_full": ("has a disk that takes no more", "make room there, or see its log"),
-    "etcd_down": ("has no working etcd", "see its log"),
+    "etcd_down": ("has no working etcd, or one that lags", "see its log, and check its disk"),
     "catching_up": ("has replaced another, and is still copying the run", "wait, or see its log"),
     "behind": ("does not keep up with the commits or the ledger", "check its disk and its links"),
 }
