@@ -102,6 +102,7 @@ class Keeper(Receiver):
         is_replacement: bool = False,
         noted_orders: Callable[[], list[Forgetting]] = list,
         read_own_member: ReadOwnMember = lambda done: done(True),
+        writes_at_once: int = 1,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -118,7 +119,7 @@ class Keeper(Receiver):
         self.send_overdue_heartbeats = self._peers.send_if_overdue
         self._members = store
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
-        self._blobs = BlobStore(host, disk, self._peers)
+        self._blobs = BlobStore(host, disk, self._peers, writes_at_once)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._history = HistoryRepair(host, disk, self._peers, self._blobs)
         self._room = RoomMaker(disk, self._peers)

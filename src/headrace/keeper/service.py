@@ -38,7 +38,7 @@ from headrace.ledger.source import Source, noted_orders
 from headrace.ring.endings import note_opening
 from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
-from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
+from headrace.storage.disk import MOST_TOGETHER, POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
 from headrace.storage.etcd.process import EtcdSupervisor
@@ -158,6 +158,7 @@ def _serve(
         place=place_of(own.home),
         store_votes=lambda: member.votes,
         read_own_member=store.read_own,
+        writes_at_once=MOST_TOGETHER,
         send_view=registrar.answer,
         is_replacement=keeper_addresses(run).was_replaced(index)
         and not has_voted(own, index, registrar.address),

@@ -31,7 +31,7 @@ from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 RETRY_S = 0.1
 STILL_READER_S = 15.0  # the system's buffers hide a slow link's progress for a while
 SLOW_READER_S = 600.0  # how much longer than usual a file may take, if its reader keeps taking bytes
-MOST_WAITING = 16  # segments that peers have handed in, and that our disk has yet to write
+MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
 
 # The bytes; whether every keeper has said that it has none; and whether they are on our disk.
 ReadDone = Callable[[Bytes | None, bool, bool], None]
@@ -39,7 +39,9 @@ Found = Callable[[Bytes | None, bool], None]  # the first two of those
 
 
 class BlobStore:
-    def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
+    def __init__(self, host: Host, disk: Disk, peers: PeerView, writes_at_once: int = 1) -> None:
+        """A disk that writes many segments at once may be handed as many."""
+        self._most_waiting = max(MOST_WAITING, writes_at_once)
         self._host, self._disk, self._peers = host, WatchedDisk(host, disk), peers
         self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
         self._writing: set[FileServer] = set()
@@ -116,7 +118,9 @@ class BlobStore:
             done(None, denials > len(self._peers.others))
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
-        link.receiver = FileServer(self._host, self._disk, self._writing, self._note_reader)
+        link.receiver = FileServer(
+            self._host, self._disk, self._writing, self._most_waiting, self._note_reader
+        )
         link.receiver.on_message(link, message, payload)
 
     def _note_reader(self, link: Link, file: FileRef) -> None:
@@ -186,11 +190,12 @@ class FileServer(Receiver):
         host: Host,
         disk: WatchedDisk,
         writing: "set[FileServer]",
+        most_waiting: int,
         on_reader: Callable[[Link, FileRef], None],
     ) -> None:
         """`writing` is shared by all the servers of one disk."""
         self._host, self._disk, self._writing = host, disk, writing
-        self._on_reader = on_reader
+        self._most_waiting, self._on_reader = most_waiting, on_reader
         self._assembly: Assembly | None = None
         self._reading = False
 
@@ -214,7 +219,7 @@ class FileServer(Receiver):
         if whole:
             self._assembly, file = None, message.file
             if file.kind == "segment":  # they keep coming, however slow our disk is
-                if len(self._writing) >= MOST_WAITING:
+                if len(self._writing) >= self._most_waiting:
                     return link.send(Unavailable())
                 self._writing.add(self)
             self._disk.write(file, assembly.data, partial(self._on_written, link, file))
