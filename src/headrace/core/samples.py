@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 
 from headrace.core.settings.config import Config
 from headrace.core.stored import migrations
+from headrace.core.untracking import untrack
 
 MAX_COUNT = (1 << 31) - 1  # keeps stride * priority within 64 bits
 
@@ -89,7 +90,7 @@ class SampleSet:
 
     def add(self, span: Span) -> list[tuple[int, int]]:
         """Returns the ranges of priorities that are new."""
-        edges = self._edges.setdefault(span.put, [])
+        untrack(edges := self._edges.setdefault(span.put, []))
         first, stop = bisect_left(edges, span.lo), bisect_right(edges, span.hi)
         opens, closes = [span.lo] * (first % 2 == 0), [span.hi] * (stop % 2 == 0)
         gaps = opens + edges[first:stop] + closes

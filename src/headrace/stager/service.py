@@ -1,5 +1,7 @@
 """The stager's process: it listens, runs a `Stager` on the real host, and restarts if declared dead."""
 
+import atexit
+import gc
 import logging
 import os
 import signal
@@ -75,6 +77,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
     world.loop.on_term = partial(stager.leave, partial(end, False))
+    atexit.register(gc.freeze)  # or Python frees each block as it exits: a million took 35 s
     world.run()
     if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
         raise SystemExit(128 + signal.SIGTERM)
