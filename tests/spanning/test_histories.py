@@ -10,6 +10,7 @@ from headrace.ring.layout import PutEntry
 from headrace.ring.reader import RingReader
 from tests.clients.native import NativeProducer
 from tests.spanning.cases import KIND, whole
+from tests.spanning.nodes import Nodes
 from tests.spanning.others import make_run, with_ring
 
 
@@ -62,3 +63,16 @@ def test_no_two_attempts_have_one_name(tmp_path, monkeypatch):
     monkeypatch.setenv("HEADRACE_START", "1")
     make_run(tmp_path)
     assert len(set(names(partial(Producer, tmp_path, rank=0), "70 9 open 9 8 open 8 open 0 open 0"))) == 7
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells two processes of one start apart: see bug 4101")
+def test_a_second_process_under_the_same_start_is_another_attempt():
+    nodes = Nodes(2)
+    first = [nodes.rank(n, n, **whole(8)) for n in range(2)]
+    first[0].put(0, KIND, {"origin": (0,), "u": np.zeros(4, "f4")})
+    for rank in first:
+        rank.close("aborted")
+    nodes.run(0.5)
+    nodes.rank(1, 1, **whole(8)).put(0, KIND, {"origin": (4,), "u": np.ones(4, "f4")})
+    nodes.run(2)
+    assert not nodes.delivered
