@@ -27,12 +27,14 @@ A window of a fixed length was the first idea, and is wrong for ranks that resta
 An order that says less than a later one gives way to it, and one that ends at the same step keeps only its earlier steps. Without that, a solver that forgets "from here on" at each rejection would have made every look-up walk all its orders.
 
 With 32,768 ranks and 1,000 starts, each with a call, the book has 1,000 orders and under 100 kB, with numbers or without. The test that shows it takes 1.6 s, with 32,768 openings and calls entered one by one.
-Seventy-five random histories of four ranks agree with a plain list of puts.
+Seventy-five random histories of four ranks agree with a plain list of puts, and twenty more go through the real buffers and files, with retrains, restores and resumes (`tests/histories/test_forgetting.py`).
 
 ## What it costs, and what is left
 
-- **An order now speaks of the future too.** A later start with a lower number, or with no number and a clock that is behind, precedes it, and its puts of those steps are dropped as `forgotten`.
-  So is a start of another simulation to which the run is attached afterwards. Letting a great difference of clocks overrule the numbers would mend that, and spoil numbered runs on nodes whose clocks are an hour out.
+- **An order now speaks of the future too.** A later start with no number and a clock that is behind precedes it, and its puts of those steps are dropped as `forgotten`.
+  At first so were those of any later start with a lower number: by hand after a launcher, or in another simulation that the run attaches to. Letting a great difference of clocks overrule the numbers would have spoilt numbered runs on nodes whose clocks are an hour out.
+  Now it takes two signs: the lower number is heard of later, and its clock says so too. The run then goes by the time of day (`numbering.py`). What that start puts of those steps before the stagers have heard is still dropped.
+  That also disarms the notes of an earlier run at the same path, which `init` removes besides.
   The leader sees when a rank's later opening has an earlier time, and calls its `forget` unsure. The command trusts no time that contradicts the ledger's order, and then lists incarnations.
 - **Orders are never retired,** since a reservoir may keep any step for ever. Beyond 2 MB, about 30,000 calls for different steps, a call that needs a new order is reported as unsure.
 - **A rank that only an earlier start had** makes no call, so its steps stay unsure until the command is given.

@@ -257,3 +257,21 @@ def test_a_note_of_a_call_speaks_only_for_its_rank():
         for order in forgetting.orders_of([Recanted(rank, 1, 10, 14, 14, RankAttempt(start))]):
             book.obey(order, 2)
         assert bool(unsure(book)) == is_unsure
+
+
+@pytest.mark.parametrize("how", ["call", "note"])
+def test_numbers_that_begin_again_give_way_to_the_time_of_day(how):
+    book, old, new = ForgettingBook(), RankAttempt(5, 100), RankAttempt(1, 900)
+    (order,) = forgetting.orders_of([call := Recanted(0, 1, 10, 14, 14, old)])
+    if how == "call":
+        book.enter(LifeNews(openings=[(0, old)], recanted=[call]), 1)
+    book.obey(order, 1)
+    opens(book, 1, new)  # ranks that restart alone each have their own count
+    opens(book, 0, RankAttempt(4, 50))  # an earlier start that is heard of late
+    edition = book.edition
+    assert not book.numbering.has_gone_back
+    opens(book, 0, new)
+    assert book.edition != edition and not book.lacks(order)
+    assert (gone(book.orders, 0, old), gone(book.orders, 0, new)) == ([*range(10, 15)], [])
+    calls(book, 0, new, 20, 20, -1)
+    assert 20 in gone(book.orders, 0, old) and gone(book.orders, 0, new) == []

@@ -6,10 +6,14 @@ import pytest
 
 import headrace
 from headrace.client.prune import spare_files
+from headrace.core.attempts import RankAttempt
 from headrace.core.samples import PutId
 from headrace.core.settings.run import Run
+from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import Dropped, Offered, Phase, RankOpened, Reason
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.source import noted_orders
+from headrace.ring.lost_calls import leave_calls
 from tests.ledger.book import FEEDER, PUT, SEED, Book, span
 
 
@@ -53,3 +57,14 @@ def test_it_reads_a_close_that_only_one_keeper_here_has(tmp_path):
     assert headrace.forget(tmp_path, 5, 5, close=1).first_use == 1
     with pytest.raises(headrace.HeadraceError, match=r"copy their latest directories here\.$"):
         spare_files([Run.open(tmp_path)])
+
+
+def test_a_new_run_takes_no_order_that_an_earlier_one_left_at_its_path(tmp_path):
+    stored(tmp_path, trained())
+    headrace.forget(tmp_path, 5, 5)
+    leave_calls(Run.open(tmp_path), "node", [Recanted(0, 1, 2, 3, 4, RankAttempt(9))])
+    assert len(noted_orders(tmp_path)) == 2
+    for name in "run.toml", "secret":
+        (tmp_path / name).unlink()
+    create_run(tmp_path, {})
+    assert noted_orders(tmp_path) == []

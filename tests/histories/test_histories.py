@@ -280,3 +280,12 @@ def test_saved_pairs_are_not_served_before_their_kind_is_put(launch, tmp_path, t
         assert node.buffer.reservoir.shapes.samples["k", ONE] == are_back * 4 * ROWS
         job.stop()
     assert saved_steps(tmp_path / "run") >= set(range(12))
+
+
+@pytest.mark.parametrize(("horizon", "oldest"), [(5, 0), (1, 4)])
+def test_saved_samples_of_format_8_take_the_present_coarsen(launch, horizon, oldest):
+    """As in that format, these blocks have no attempt."""
+    train(launch(), range(4), FIVE)
+    coarse = with_meaning(SCHEMA, target_after=horizon, coarsen=2)
+    assert min(train(job := launch(), range(4, 24), coarse)) == oldest
+    assert {block.shape for block in job.nodes[0].buffer.reservoir.walk()} == {("k", coarse)}

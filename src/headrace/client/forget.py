@@ -91,7 +91,7 @@ def forget(
         )
     records = partial(Source.with_records, run, at_hand, close)
     _tell_leader(run, ())  # so that the ledger has the latest rewind
-    lives = _lives(records().follow(Ledger.of), last, member or 0)
+    lives = records().follow(partial(_lives, last, member or 0))
     if not any(life.began <= last and life.reached >= first for life in lives):
         whose = "This run" if member is None else f"Member {member}"
         raise HeadraceError(f"{whose} has put none of the steps {first} to {last}: check their numbers.")
@@ -106,8 +106,9 @@ def forget(
     return ForgetReport(is_live, bool(steps), first_use, source, is_known, steps, ranks if steps else ())
 
 
-def _lives(ledger: Ledger, last: int, member: int) -> list[Life]:
+def _lives(last: int, member: int, source: Source) -> list[Life]:
     """That member's, each rank's latest last. Of one that began after that step, `began` says only so."""
+    ledger, trusted = Ledger.of(source), read_log_state(source).forgetting.numbering.trusted
     began: dict[tuple[int, int], int] = {}
     puts = (put for judged in ledger.judged(lambda step: step <= last) for put in judged.claims.puts)
     counted = ((each[:2], each.first_step) for each in ledger.unrecorded())
@@ -122,7 +123,9 @@ def _lives(ledger: Ledger, last: int, member: int) -> list[Life]:
         if ledger.member_of(key[0]) == member:
             reached = max(step, life.last_step or 0)
             is_final = bool(life.ending) and life is latest.get(key[0])
-            lives.append(Life(*key, step, reached, life.attempt, life.began_by, is_final))
+            lives.append(
+                Life(*key, step, reached, life.attempt and trusted(life.attempt), life.began_by, is_final)
+            )
     return lives
 
 

@@ -18,7 +18,7 @@ from headrace.core import durable
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
 from headrace.core.settings.run import Run, check_has_locks, check_settled, locked
-from headrace.launch.rundir import check_not_live, free_keepers
+from headrace.launch.rundir import check_not_live, free_keepers, remove_orders_to_forget
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
 from headrace.storage.etcd.own_network import move_in_own_network, needs_own_network
@@ -144,6 +144,7 @@ def found_anew(run: Run) -> None:
             f"A run has begun in {run.directory}: copy only its run.toml and secret into an empty directory."
         )
     check_not_live(run)
+    remove_orders_to_forget(run.directory)
     document = _settings(run)
     document.setdefault("run", {})["founding"] = 1 + secrets.randbelow((1 << 63) - 1)
     _write(run.directory / "run.toml", tomlkit.dumps(document).encode())

@@ -20,7 +20,9 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.settings.config import Config, check_keeper_hosts, parse_config
 from headrace.core.settings.run import Run, check_has_locks, check_path, create_secret, is_held, locked
+from headrace.core.stored import forget_notes
 from headrace.core.stored.migrations import FORMAT
+from headrace.ring.lost_calls import notes_of_calls
 from headrace.transport.keepers import ask
 from headrace.transport.local import count_ours
 
@@ -134,11 +136,21 @@ def create_run(directory: Path, settings: Settings) -> None:
     draft = directory / "run.toml.new"
     try:
         create_secret(directory)
+        remove_orders_to_forget(directory)
         draft.write_text(text)
         durable.rename(draft, directory / "run.toml")  # an empty one would read as all the defaults
         durable.sync_folder(directory.absolute().parent)
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+
+
+def remove_orders_to_forget(directory: Path) -> None:
+    """Those that an earlier run has left at the same path."""
+    for note in (
+        *(directory / forget_notes.FOLDER).glob(f"*{forget_notes.SUFFIX}"),
+        *notes_of_calls(directory),
+    ):
+        note.unlink(missing_ok=True)
 
 
 def render(settings: Settings) -> str:

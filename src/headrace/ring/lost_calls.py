@@ -31,7 +31,11 @@ def calls_of_node(run: Run, node: str | None) -> list[Recanted]:
 
 def all_calls(directory: Path) -> list[Recanted]:
     """Those of every node that shares the directory."""
-    return [call for path in sorted(directory.glob(f"logs/*{SUFFIX}")) for call in _read(path)]
+    return [call for path in notes_of_calls(directory) for call in _read(path)]
+
+
+def notes_of_calls(directory: Path) -> list[Path]:
+    return sorted(directory.glob(f"logs/*{SUFFIX}"))
 
 
 def _path(run: Run, node: str | None) -> Path:

@@ -140,7 +140,7 @@ def _split_by_meaning(saved: list[SavedSpan]) -> tuple[list[SavedSpan], list[Sav
     """Those with their kind's latest meaning, and the outdated ones."""
     meanings, shapes = Meanings(), [(each.label.span.put.kind, each.schema) for each in saved]
     for each, shape in zip(saved, shapes, strict=True):
-        meanings.note_saved(shape, each.job)
+        meanings.note_saved(shape, each.job, says_coarsen=each.label.attempt is not None)
     latest, outdated = list[SavedSpan](), list[SavedSpan]()
     for each, shape in zip(saved, shapes, strict=True):
         is_outdated = not is_unstated(each.schema, each.label.load) and meanings.is_outdated(shape)

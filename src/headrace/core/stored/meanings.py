@@ -6,12 +6,16 @@ A pair is fresh only some steps after its put, and a new stager may get none. So
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
 
-from headrace.core.columns import checksum, without_meaning
+import msgspec
+
+from headrace.core.columns import checksum, with_meaning, without_meaning
 from headrace.core.stored.eras import Meaning
 
 Shape = tuple[str, bytes]  # a kind and a schema
 MOST_LOOKS = 256  # of fresh samples, unless some were saved too. Attributes may change with every step.
+MOST_COARSEN = 256  # that samples of format 8 are tried with
 
 
 class Meanings:
@@ -20,6 +24,7 @@ class Meanings:
         self._fresh: dict[int, list[bytes]] = {}
         self._saved: dict[int, tuple[int, list[bytes]]] = {}  # with the latest job that saved any
         self._recorded: dict[int, set[int]] = {}  # the same, with their checksums
+        self._of_any_coarsen: set[Shape] = set()  # saved in format 8 or earlier, which does not say
 
     def note_recorded(self, meanings: Iterable[Meaning]) -> bool:
         """As `note_fresh`."""
@@ -43,8 +48,10 @@ class Meanings:
                 has_news |= look in self._saved
         return has_news
 
-    def note_saved(self, shape: Shape, job: int) -> None:
+    def note_saved(self, shape: Shape, job: int, says_coarsen: bool = True) -> None:
         """Give the latest job's first."""
+        if not says_coarsen:
+            self._of_any_coarsen.add(shape)
         latest, known = self._saved.setdefault(_look(shape), (job, []))
         if job == latest and shape[1] not in known:
             known.append(shape[1])
@@ -57,7 +64,27 @@ class Meanings:
         return self._fresh.get(look, [] if look in self._recorded else self._saved[look][1])
 
     def is_outdated(self, shape: Shape) -> bool:
-        return shape[1] not in self.present(shape)
+        return self.as_present(shape) is None
+
+    def as_present(self, shape: Shape) -> bytes | None:
+        """The present schema that has its meaning, if there is one."""
+        if shape[1] in (present := self.present(shape)):
+            return shape[1]
+        if shape not in self._of_any_coarsen:
+            return None
+        coarse = _with_each_coarsen(shape[1])
+        known = (*self._recorded.get(_look(shape), ()), *map(checksum, present))
+        return next((coarse[each] for each in known if each in coarse), None)
+
+
+@lru_cache(maxsize=16)
+def _with_each_coarsen(schema: bytes) -> dict[int, bytes]:
+    """By their checksums, which are all that is on record of what ranks have put."""
+    plain, meaning = without_meaning(schema), {}
+    if plain != schema:
+        meaning = msgspec.json.decode(schema)["meaning"]
+    sizes = () if "coarsen" in meaning else range(2, MOST_COARSEN + 1)
+    return {checksum(each): each for each in (with_meaning(plain, **meaning, coarsen=size) for size in sizes)}
 
 
 def is_unstated(schema: bytes, load: float) -> bool:

@@ -18,6 +18,7 @@ from headrace.core.stored.forgetting import Forgetting, LifeNews, Recanted, pack
 from headrace.core.stored.records import EventBatch
 from headrace.protocol.log.forget_calls import CallBook
 from headrace.protocol.log.former_calls import former_orders, with_starts
+from headrace.protocol.log.numbering import Numbering
 from headrace.protocol.log.openings import Openings
 
 MOST_SHOWN, MOST_MEMBERS = 16, 256
@@ -71,6 +72,7 @@ class ForgettingBook(Struct, array_like=True):
     )  # the other orders, by their last steps
     nbytes: int = 0  # of those
     openings: Openings = field(default_factory=Openings)
+    numbering: Numbering = field(default_factory=Numbering)
 
     @property
     def orders(self) -> list[Forgetting]:
@@ -79,14 +81,16 @@ class ForgettingBook(Struct, array_like=True):
     def lacks(self, order: Forgetting) -> bool:
         if order.packed:
             return not set(order.lives) <= set(self._listed_like(order).lives)
-        return self._news_in(order, None) is not None
+        return self._news_in(self._trusted(order), None) is not None
 
     def needs(self, order: Forgetting) -> bool:
         """Whether obeying it would change anything."""
-        return self.lacks(order) or bool(self.calls.covered_by(order))
+        return self.lacks(order) or bool(self.calls.covered_by(self._trusted(order)))
 
     def obey(self, order: Forgetting, segment: int) -> None:
         """One that has been worked out elsewhere: by the command, from notes, or in another run."""
+        order = self._trusted(order)
+        self.numbering.note(order.before.start, order.ranks, order.opened_by_us)
         if order.packed:
             self._add_listed(order, segment)
         elif news := self._news_in(order, None):
@@ -99,13 +103,25 @@ class ForgettingBook(Struct, array_like=True):
             self.starts = with_starts(self.starts, news.starts)
             self.calls.note_starts([(rank, RankAttempt(number)) for rank, _, number in news.starts])
         if news.openings:
-            self.starts = b""
-            self.calls.note_starts(news.openings)
-        for rank, attempt in news.openings:
-            self.openings.note(rank, attempt)
-        for call in (call for call in news.recanted if call.first <= call.last):
+            self._enter_openings(news.openings, segment)
+        for told in (call for call in news.recanted if call.first <= call.last):
+            call = replace(told, attempt=told.attempt and self.numbering.trusted(told.attempt))
             edition, is_missed = self.edition, not self._enter_call(call, segment)
             self.calls.note_call(call, size, is_missed or edition != self.edition, is_missed)
+
+    def _enter_openings(self, openings: list[tuple[int, RankAttempt]], segment: int) -> None:
+        self.starts = b""
+        for rank, attempt in openings:
+            if self.numbering.goes_back(rank, attempt):
+                self.by_last = {last: [*map(self._trusted, like)] for last, like in self.by_last.items()}
+                self.openings.forget_numbers()
+                if self.by_last:
+                    self._renew(self.orders[-1], segment)
+            self.openings.note(rank, self.numbering.trusted(attempt))
+        self.calls.note_starts([(rank, self.numbering.trusted(attempt)) for rank, attempt in openings])
+
+    def _trusted(self, order: Forgetting) -> Forgetting:
+        return replace(order, before=self.numbering.trusted(order.before))
 
     def _enter_call(self, call: Recanted, segment: int) -> bool:
         """Returns whether it is carried out in full."""

@@ -38,6 +38,11 @@ class Openings(Struct, array_like=True):
         if len(self.waves) > MOST_NUMBERS:
             del self.waves[next(iter(self.waves))]
 
+    def forget_numbers(self) -> None:
+        """Later openings are noted as having none."""
+        latest_us = max((wave.latest_us for wave in self.waves.values()), default=-1)
+        self.waves = {0: Wave(after_us=latest_us, latest_us=latest_us)}
+
     def may_miss(self, caller: RankAttempt) -> bool:
         """Whether it may have come after attempts that it seems to precede."""
         wave = self.waves.get(caller.start)

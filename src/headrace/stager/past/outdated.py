@@ -71,7 +71,7 @@ class OutdatedSamples:
         if stated:
             key = label.use, era.number, stated, member
             contents.steps[key] = spanning(contents.steps.get(key), (step, step)) or (step, step)
-        self._meanings.note_saved(shape, name.job)
+        self._meanings.note_saved(shape, name.job, says_coarsen=label.attempt is not None)
         if self._meanings.is_recorded(shape):
             self._note_put({shape[0]}, has_news=False)
         if stated and self._is_left_out(shape):
@@ -91,6 +91,8 @@ class OutdatedSamples:
         present = [] if self._is_unput(shape) else self._meanings.present(shape)
         if columns.schema in present:
             return columns
+        if not self._is_unput(shape) and (schema := self._meanings.as_present(shape)):
+            return Columns(schema, columns.count, columns.data)
         if is_unstated(columns.schema, load):
             return Columns(present[0], columns.count, columns.data) if present else columns
         if kind not in self._named_kinds:
