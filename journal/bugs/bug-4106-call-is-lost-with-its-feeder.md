@@ -13,3 +13,6 @@
 **Cost.** Such a call waits up to 40 ms for its note. The notes stay, up to 1 MiB a node.
 
 **Left.** If a rank and its feeder are both killed before the call is filed, there is no note. `status` then shows the steps as unsure if any other rank's call came, and otherwise does not list them. To note every call would make each of 32,768 ranks write to the shared disk at each rejected step.
+
+**What the first fix broke.** A note counted as a command, and so made a call sure that another rank had never made. And if a leader took a note before the ring's entry came, the entry was no news, and no rank was awaited.
+A note now speaks only for its own ranks, and its entry is still counted (`test_a_note_of_a_call_speaks_only_for_its_rank`, `test_a_call_is_counted_though_its_note_came_first`).

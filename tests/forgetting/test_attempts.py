@@ -275,3 +275,14 @@ def test_numbers_that_begin_again_give_way_to_the_time_of_day(how):
     assert (gone(book.orders, 0, old), gone(book.orders, 0, new)) == ([*range(10, 15)], [])
     calls(book, 0, new, 20, 20, -1)
     assert 20 in gone(book.orders, 0, old) and gone(book.orders, 0, new) == []
+
+
+@pytest.mark.parametrize("noted", [[0], [0, 1]])
+def test_a_call_is_counted_though_its_note_came_first(noted):
+    book = ForgettingBook()
+    for order in forgetting.orders_of([Recanted(rank, 1, 10, 14, 14, RankAttempt(1)) for rank in noted]):
+        book.obey(order, 1)
+    for rank in 0, 1:
+        opens(book, rank, RankAttempt(1))
+    calls(book, 0, RankAttempt(1))
+    assert bool(unsure(book)) == (1 not in noted)

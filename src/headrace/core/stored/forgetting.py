@@ -54,7 +54,7 @@ class Forgetting(Struct, frozen=True, array_like=True, gc=False):
     is_call: bool = False  # the simulation's, so it holds for attached runs too
 
     def __post_init__(self) -> None:
-        if self.first > self.last or len(self.packed) % LIFE.itemsize:
+        if self.first > self.last or not self.ranks or len(self.packed) % LIFE.itemsize:
             raise ValueError("it is no order to forget")
         unpack_ranks(self.ranks)  # which raises ValueError too
 

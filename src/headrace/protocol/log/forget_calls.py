@@ -55,6 +55,8 @@ class CallBook(Struct, array_like=True):
     ranks: bytes = NO_RANKS  # that have had a start
     lacks_starts: bool = False  # only for the calls of format 8: see former_calls.py
     unlisted: int = 0  # unsure ones that have made room for later ones
+    # By first and last step: the ranks whose calls came as notes or from another run, before any was counted.
+    uncounted: dict[tuple[int, int], bytes] = {}
 
     def note_starts(self, starts: list[tuple[int, RankAttempt]]) -> None:
         """Each is a rank, with the first attempt of a Producer."""
@@ -76,11 +78,13 @@ class CallBook(Struct, array_like=True):
         member, caller = call.rank // size if size else None, BitMap([call.rank])
         named = call.first, call.last, member
         calls = next((e for e in reversed(self.calls) if (e.first, e.last, e.member) == named), None)
-        if calls is None and not is_news:  # it was counted long ago
+        if calls is None and not (is_news or named[:2] in self.uncounted):  # it was counted long ago
             return
         if calls is None or (is_news and call.rank in BitMap.deserialize(calls.callers)):
             self.calls = [each for each in self.calls if each is not calls]
             calls = self._begin(call, member, size)
+        if (noted := self.uncounted.pop(named[:2], None)) and not is_news:
+            caller |= unpack_ranks(noted)
         calls.callers = pack_ranks(BitMap.deserialize(calls.callers) | caller)
         calls.awaited = pack_ranks(BitMap.deserialize(calls.awaited) - caller)
         calls.has_missed |= is_missed
@@ -100,7 +104,12 @@ class CallBook(Struct, array_like=True):
     def covered_by(self, order: Forgetting) -> list[ForgetCalls]:
         return [each for each in self.calls if each.is_helped_by(order)]
 
-    def note_order(self, order: Forgetting) -> None:
+    def note_order(self, order: Forgetting, is_news: bool) -> None:
+        if is_news and order.is_call:
+            noted = unpack_ranks(self.uncounted.pop((order.first, order.last), NO_RANKS))
+            self.uncounted[order.first, order.last] = pack_ranks(noted | unpack_ranks(order.ranks))
+            if len(self.uncounted) > MOST_CALLS:
+                del self.uncounted[next(iter(self.uncounted))]
         for each in self.covered_by(order):
             if order.is_call:
                 each.awaited = pack_ranks(unpack_ranks(each.awaited) - unpack_ranks(order.ranks))

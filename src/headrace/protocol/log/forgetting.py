@@ -89,13 +89,13 @@ class ForgettingBook(Struct, array_like=True):
 
     def obey(self, order: Forgetting, segment: int) -> None:
         """One that has been worked out elsewhere: by the command, from notes, or in another run."""
-        order = self._trusted(order)
+        order, edition = self._trusted(order), self.edition
         self.numbering.note(order.before.start, order.ranks, order.opened_by_us)
         if order.packed:
             self._add_listed(order, segment)
         elif news := self._news_in(order, None):
             self._add(news, segment)
-        self.calls.note_order(order)
+        self.calls.note_order(order, is_news=edition != self.edition)
 
     def enter(self, news: LifeNews, segment: int, size: int = 0) -> None:
         """`size` is the ranks of a member, in an ensemble."""
