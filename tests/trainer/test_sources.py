@@ -12,6 +12,8 @@ from torch import nn
 
 from headrace import HeadraceError
 from headrace.core.settings import retraining
+from headrace.core.stored.records import Commit
+from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
 from headrace.trainer.state import sources
 from headrace.trainer.state.replica import TorchReplica
@@ -303,3 +305,19 @@ def test_a_file_that_goes_bad_during_its_load_does_no_harm(name, trained, tmp_pa
     monkeypatch.setattr(replica, "load_tree", load_later)
     sources.load_file(replica, optimizer, path)
     torch.testing.assert_close(model.state_dict(), trained[0].state_dict(), rtol=0, atol=0)
+
+
+def test_a_layer_that_is_unfrozen_gets_no_other_layers_moments_from_a_file(tmp_path):
+    def script(layer):
+        model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3)).requires_grad_(False)
+        optimizer = torch.optim.Adam(model[layer].requires_grad_().parameters())
+        return TorchReplica(model, optimizer), optimizer
+
+    first, _ = script(0)
+    first.apply(np.ones(first.spec.elements, "f4"), 0.0)
+    parts = parts_of(Commit, lambda _: first.save(), ["model", "optimizer", "optimized"])
+    torch.save(parts, path := tmp_path / "whole.pt")
+    for layer in 0, 1:
+        replica, optimizer = script(layer)
+        sources.load_file(replica, optimizer, path)
+        assert any(state["exp_avg"].any() for state in optimizer.state.values() if state) == (layer == 0)

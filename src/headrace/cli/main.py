@@ -445,7 +445,7 @@ def export(
     for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
-    others: list[Part] = ["optimizer", "scheduler"] if optimizer else []
+    others: list[Part] = ["optimizer", "scheduler", "optimized"] if optimizer else []
     parts = parts_of(commit, lambda _: data, [weights, "outside", *others])
     assert commit is not None
     contents, outside = parts.pop(weights), parts.pop("outside")

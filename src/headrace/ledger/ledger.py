@@ -51,7 +51,7 @@ class UnrecordedSteps(NamedTuple):
     reason: str = Reason.RING_FULL.value
 
 
-Part = Literal["model", "ema", "optimizer", "scheduler", "outside"]  # of a checkpoint
+Part = Literal["model", "ema", "optimizer", "scheduler", "outside", "optimized"]  # of a checkpoint
 
 
 class Ledger:
@@ -468,7 +468,7 @@ def parts_of(
             "optimizer": snapshot.optimizer_state,
             "scheduler": snapshot.scheduler_state,
         }
-        return {p: readers[p](state) if p in readers else dict(state[p] or {}) for p in parts}
+        return {p: readers[p](state) if p in readers else dict(state.get(p) or {}) for p in parts}
     except (ValueError, TypeError, KeyError) as error:
         raise HeadraceError(
             f"The latest checkpoint makes no sense ({error}): "

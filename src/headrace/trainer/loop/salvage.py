@@ -34,6 +34,7 @@ def _write(parts: Parts, tree: Any) -> str:
         "scheduler": snapshot.scheduler_state(state),
         **({"ema": snapshot.averaged_weights(state)} if state.get("average") else {}),
         **({"outside": list(state["outside"])} if state.get("outside") else {}),
+        "optimized": state["optimized"],
         "version": version,
     }
     # Trainers with one version have the same bits, so either's file will do.

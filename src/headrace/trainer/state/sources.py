@@ -43,7 +43,9 @@ def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
         replica.load_tree(own | parts | {"shared_settings": None})
     elif groups := _groups_of(saved, own, replica, version):
         parts |= {part: saved.get(part) for part in ("scheduler", "hyperparameters", "shared_settings")}
-        parts["optimizer"] = _cast(_regrouped(saved["optimizer"], groups, own, version), own, parts)
+        parts["optimizer"] = _cast(
+            _regrouped(saved["optimizer"], groups, own, _other_groups(version)), own, parts
+        )
         if own["average"] and saved["average"]:
             parts["average"] = _average(saved["average"], own["average"], parts["model"])
         replica.load_tree(own | parts)
@@ -82,12 +84,14 @@ def _groups_of(saved: dict[str, Any], own: dict[str, Any], replica: TorchReplica
     return None
 
 
-def _regrouped(saved: dict[str, Any], groups: list[list[str]], own: dict[str, Any], version: int) -> Any:
+def _regrouped(
+    saved: dict[str, Any], groups: list[list[str]], own: dict[str, Any], refusal: HeadraceError
+) -> Any:
     """An optimizer's state, for the weights that this script gives it. A new one has no moments yet."""
     if groups == (wanted := own["optimized"]["groups"]):
         return saved
     if len(groups) != len(wanted) or saved.keys() != {"state", "param_groups"}:
-        raise _other_groups(version)
+        raise refusal
     moments = {name: saved["state"].get(number) for number, name in enumerate(chain(*groups))}
     return {
         "state": {number: moments[name] for number, name in enumerate(chain(*wanted)) if moments.get(name)},
@@ -173,7 +177,7 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
         innermost = [each for each in kinds if len(optimizing.optimizers_in(each)) == 1]
         is_stock = all(map(optimizing.is_pytorchs_own, innermost))
         settings = {key for each in innermost for key in each.defaults} if is_stock else {*SCHEDULED}
-        moments = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
+        moments = _with_moments(own["optimizer"], _by_name(saved, own, path), settings, path)
         replica.load_tree(own | parts | {"optimizer": _cast(moments, own, parts)})
         _refuse_misfits(innermost, path)
         replica.require_step()
@@ -182,8 +186,19 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
         replica.load_tree(own | parts)
 
 
+def _by_name(saved: dict[str, Any], own: dict[str, Any], path: Path) -> Any:
+    """A file's moments. Only where it does not name their weights do they go by position, as in PyTorch."""
+    if not (isinstance(optimized := saved.get("optimized"), dict) and "groups" in optimized):
+        return saved["optimizer"]
+    refusal = HeadraceError(
+        f"This script's optimizer has other groups than {path}, so it cannot go on with its moments: keep "
+        "the groups, or export the weights without --optimizer."
+    )
+    return _regrouped(saved["optimizer"], optimized["groups"], own, refusal)
+
+
 def _refuse_misfits(optimizers: list[Optimizer], path: Path) -> None:
-    """A file's moments go to the weights by position, as in PyTorch. A fused step would not look at them."""
+    """A fused step would not look at the moments' shapes."""
     if any(
         isinstance(moment, Tensor) and moment.dim() and moment.shape != weight.shape
         for each in optimizers
