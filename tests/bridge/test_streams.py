@@ -4,20 +4,26 @@ import json
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
+from contextlib import ExitStack, nullcontext
+from pathlib import Path
 
 import pytest
 
 from headrace import HeadraceError
-from headrace.bridge.writer_news import WriterNews
+from headrace.bridge import stream
+from headrace.bridge.settings import BridgeSettings, Kind
+from headrace.bridge.verbose_log import VerboseLog
+from headrace.bridge.writer_news import AlreadyOverError, WriterNews
 from headrace.core.columns import parse_attributes
-from headrace.core.stored.records import RankClosed
+from headrace.core.stored.records import RankClosed, Relayed
 from headrace.launch.rundir import create_run
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_harm import KINDS, ONE_STREAM_AFTER_ANOTHER, alone
 from tests.producer.rig import World
-from tests.system.rig import ENV, PATIENCE_S
+from tests.system.rig import ENV, PATIENCE_S, until
 
 TWO_PHASES = """
 import json, sys
@@ -156,6 +162,172 @@ def test_a_writer_that_is_refused_is_ended_with_the_shell_round_it(rig, script):
     bridge = rig.start(command, stderr=subprocess.PIPE)
     _, said = bridge.communicate(timeout=PATIENCE_S)  # until the writer too has closed its output
     assert bridge.returncode == 2 and "Anybody can stall the writer" in said
+
+
+# Its arguments are a directory, its parameters, its steps, and what it does before it closes.
+SOLVER = """
+import json, os, signal, sys, time
+sys.modules["torch"] = None
+import adios2, numpy as np
+here, parameters, steps, ending = sys.argv[1:]
+signal.signal(signal.SIGUSR1, lambda *_: print("warned", file=open(f"{here}/warnings", "a"), flush=True))
+io = (library := adios2.Adios()).declare_io("output")
+io.set_engine("SST")
+io.set_parameters(json.loads(parameters))
+with adios2.Stream(io, f"{here}/stream", "w") as stream:
+    for step in json.loads(steps):
+        stream.begin_step()
+        stream.write("cycle", np.array(step))
+        stream.write("u", np.ones((2, 4)), [2, 4], [0, 0], [2, 4])
+        stream.end_step()
+    while ending != "close" and not os.path.exists(f"{here}/go"):
+        time.sleep(0.05)
+    if ending == "crash":
+        os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def solver(rig, steps, ending="close", readers=1):
+    parameters = json.dumps(LOOPBACK | {"RendezvousReaderCount": str(readers)})
+    return shlex.join([sys.executable, "-c", SOLVER, str(rig.root), parameters, json.dumps(steps), ending])
+
+
+@pytest.fixture
+def world(rig):
+    (world := World(rig.root)).feeder()
+    yield world
+    world.close()
+
+
+def start_bridge(rig, world, script, rank=0, ranks=1, kinds="[kinds.k]", **variables):
+    command = [*rig.bridge(f"step = 'cycle'\n{kinds}"), "--writer", shlex.join(["sh", "-c", script])]
+    command += [f"--ranks={ranks}", f"--rank={rank}", "--run", rig.root, "--node=node"]
+    world.processes.append(subprocess.Popen(command, env=os.environ | ENV | variables, process_group=0))
+    return world.processes[-1]
+
+
+def exits(world, *bridges):
+    world.until(lambda: None not in [each.poll() for each in bridges])
+    return [each.returncode for each in bridges]
+
+
+@pytest.mark.parametrize(("again", "code", "staged"), [(True, 0, 8), (False, 2, 4)])
+def test_bridges_follow_a_solver_that_its_script_starts_again_after_a_crash(rig, world, again, code, staged):
+    script = f"{solver(rig, [0, 1], 'crash', 2)} || {solver(rig, [1, 2], readers=2) if again else 'true'}"
+    both = [start_bridge(rig, world, script, rank, 2) for rank in range(2)]
+    world.until(lambda: world.keeper.counts["staged"] == 4)
+    (rig.root / "go").touch()
+    assert exits(world, *both) == [code, code]
+    world.until(lambda: world.keeper.counts["staged"] == staged)
+
+
+def test_a_bridge_that_has_failed_ends_a_writer_that_waits_for_it_at_a_new_stream(rig, world):
+    script = f"{solver(rig, [0])}; touch {rig.root}/went-on; {solver(rig, [1])}"
+    assert exits(world, start_bridge(rig, world, script, kinds="[kinds.k]\ntake = ['v']")) == [2]
+    assert (rig.root / "went-on").exists()
+
+
+@pytest.mark.parametrize("readers", [0, 1])
+def test_only_a_writer_that_waits_for_its_readers_is_stuck(rig, readers):
+    writer = rig.writer(RendezvousReaderCount=readers)
+    settings = BridgeSettings({"k": Kind()}, may_block_writer=True, sst=LOOPBACK)
+    reader = f"""
+import sys; sys.modules["torch"] = None
+from headrace.bridge.settings import *
+from headrace.bridge.stream import *
+with VerboseLog() as log, SstStream("{rig.root}/stream", {settings!r}, log, None, None) as opened:
+    before = opened.is_writer_stuck()
+    opened.contact.write_text("another writer's")
+    print(before, opened.is_writer_stuck(), flush=True)
+"""
+    asking = rig.start_writer([sys.executable, "-c", reader], stdout=subprocess.PIPE)
+    until(lambda: writer.write() or asking.poll() is not None)
+    assert asking.stdout.read() == f"False {bool(readers)}\n"
+
+
+@pytest.mark.parametrize(
+    ("send", "shell"), [(os.kill, "exec {}"), (os.killpg, "exec {}"), (os.kill, "{}; true")]
+)
+def test_a_warning_reaches_the_writer_once_and_spares_the_bridge(rig, world, send, shell):
+    bridge, warnings = start_bridge(rig, world, shell.format(solver(rig, [0], "hold"))), rig.root / "warnings"
+    world.until(lambda: world.keeper.counts["staged"] == 2)
+    send(bridge.pid, signal.SIGUSR1)
+    until(warnings.exists)
+    if "exec" in shell:  # this is passed on after any second warning, and ends the solver
+        os.kill(bridge.pid, signal.SIGUSR2)
+    else:
+        (rig.root / "go").touch()
+    assert exits(world, bridge) == [2] and warnings.read_text() == "warned\n"
+
+
+def test_a_bridge_that_is_restarted_after_the_writers_end_records_what_it_missed(rig, world):
+    script = solver(rig, [0, 1], "hold", 2)
+
+    def start(rank, number):
+        variables = {"HEADRACE_LAUNCH_1": f"rank-{rank}", "HEADRACE_START": str(number)}
+        return start_bridge(rig, world, script, rank, 2, **variables)
+
+    first, second = start(0, 1), start(1, 1)
+    world.until(lambda: world.keeper.counts["staged"] == 4)
+    second.kill()
+    (rig.root / "go").touch()
+    assert exits(world, first, start(1, 2)) == [0, 0]
+    world.until(
+        lambda: (
+            [(r.rank, r.number) for r in world.keeper.of(Relayed) if r.rank and r.step is None] == [(1, 2)]
+        )
+    )
+
+
+@pytest.mark.parametrize(
+    ("launcher", "command", "start", "is_over"),
+    [
+        ("A", "rank-1", 2, True),
+        ("B", "rank-1", 2, False),
+        ("A", "rank-0", 2, False),
+        ("A", "rank-1", 1, False),
+    ],
+)
+def test_a_finished_writers_note_counts_only_within_its_launch(
+    tmp_path, monkeypatch, launcher, command, start, is_over
+):
+    def news(launcher, command, start):
+        with monkeypatch.context() as patch:
+            patch.setenv(f"HEADRACE_LAUNCH_{launcher}", command)
+            patch.setenv("HEADRACE_START", str(start))
+            return WriterNews([tmp_path / "note"], 600, lambda: "", shares_stream=True)
+
+    news("A", "rank-0", 1).tell(has_finished=True)
+    with pytest.raises(AlreadyOverError) if is_over else nullcontext():
+        news(launcher, command, start).check_not_over()
+
+
+def test_a_stream_has_the_id_of_the_contact_file_that_adios2_read(tmp_path, monkeypatch):
+    """A new writer's file takes the place of a dead one's: as the bridge gets ready, and then as it opens."""
+    contact, texts, ids = tmp_path / "s.sst", iter(["dead", "dead too", "alive"]), {}
+
+    def next_writer():
+        if text := next(texts, None):
+            contact.write_text(text)
+            contact.chmod(0o710)
+            ids[text] = stream.stream_id(contact)
+
+    class Io:
+        def Open(self, name, mode):
+            next_writer()
+            return Path(f"{name}.sst").read_text()
+
+    next_writer()
+    check = stream.check_guarded
+    monkeypatch.setattr(
+        stream, "check_guarded", lambda *args: (check(*args), len(ids) < 2 and next_writer())[0]
+    )
+    monkeypatch.setattr(stream, "REDIAL_S", 0)
+    with VerboseLog() as log, ExitStack() as held:
+        opened = stream.SstStream(str(contact), BridgeSettings({"k": Kind()}), log, None, None)
+        opened._io = Io()
+        found, text = opened._open(held)
+    assert found == ids[text]
 
 
 @pytest.fixture

@@ -101,6 +101,11 @@ class Bridge:
             _tell_of_gap(due, stream.length)
         self.earlier_steps += due + 1 if stream.length is None else max(due, stream.length)  # in doubt, a gap
 
+    def break_off(self, progress: Progress) -> None:
+        """The stream has ended with no close. Whatever comes next is another attempt."""
+        self.earlier_steps += progress.due + 1
+        self._pipeline.rewinds.possible += 1
+
     def _frames(self, step: Step, count: int, remembered: RememberedAttributes) -> list[Frame]:
         if not openpmd.is_openpmd(step):
             return [

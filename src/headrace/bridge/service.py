@@ -8,10 +8,11 @@ import signal
 import sys
 from pathlib import Path
 
+from headrace.bridge import user_signals
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.bridge.writer import FailureNote, StreamWriter
-from headrace.bridge.writer_news import WriterNews, ending_in_ledger
+from headrace.bridge.writer_news import AlreadyOverError, WriterNews, ending_in_ledger
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.ensemble import MEMBER_VARIABLE
 from headrace.core.settings.run import Run
@@ -39,12 +40,14 @@ def run_bridge(
     """Run a bridge until the writer has closed the stream. `command` starts that writer."""
     if command is None:  # a writer that it starts is about to open a stream, whatever lies there
         _refuse_saved_file(stream, file)
+    else:
+        user_signals.outlive()
     settings = BridgeSettings.load(file)
     _check_adios()
     from headrace.bridge.bridge import Bridge
     from headrace.bridge.progress import Progress
     from headrace.bridge.remembered import RememberedAttributes
-    from headrace.bridge.stream import SstStream
+    from headrace.bridge.stream import BrokenStreamError, SstStream
 
     # ADIOS2 waits with the interpreter held, so Python would never see Ctrl-C.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -61,7 +64,8 @@ def run_bridge(
         # Through all of an ensemble's members, or each would read the streams of the first.
         number = out._rank.rank
         notes = opened_run.directory / "logs" / f"bridge-{number}"
-        writer, was_joined = None, False
+        writer, has_own_count = None, False  # whether it has seen all of the streams before the next
+        joined: SstStream | None = None  # the latest, unless the writer is to be ended at a failure
         # The first bridge answers for a writer that all share, and the others end as it tells them.
         place = 0 if RANK_MARK in (command or "") else out.rank if RANK_MARK in stream else share.rank
         failure = (
@@ -81,16 +85,16 @@ def run_bridge(
         bridge = Bridge(out, settings, share, holds_steps_out=opened_run.config.training.held_out_share > 0)
 
         def relay_one_stream() -> SstStream:
-            nonlocal was_joined
+            nonlocal joined, has_own_count
             watched = writer or (None if command is None else news)
             with (
                 VerboseLog() as verbose_log,
                 SstStream(name, settings, verbose_log, watched, failure) as opened,
             ):
-                if place and command is not None and not was_joined and not settings.step_variable:
+                if place and command is not None and not has_own_count and not settings.step_variable:
                     before = news.steps_before(opened.id) if share.rank else None
                     bridge.earlier_steps, bridge.knows_earlier_steps = before or 0, before is not None
-                was_joined = True
+                joined, has_own_count = opened, True
                 news.joined(opened.id)
                 if writer:
                     news.tell()
@@ -102,8 +106,12 @@ def run_bridge(
                 )
                 beside = Path(f"{opened.contact}.{run_id}-{number}.progress")
                 progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
-                bridge.relay(opened, remembered, progress)
-                news.closed(bridge.earlier_steps)
+                try:
+                    bridge.relay(opened, remembered, progress)
+                except BrokenStreamError:  # which `is_opened_again` raises too, unless a new stream comes
+                    bridge.break_off(progress)
+                    has_own_count = False
+                news.closed(bridge.earlier_steps, opened.length)
                 if writer:
                     news.tell()
             return opened
@@ -114,18 +122,24 @@ def run_bridge(
                 writer = StreamWriter(command.replace(RANK_MARK, str(number)), news, opened_run)
             while relay_one_stream().is_opened_again():
                 if per_member and not settings.same_member:
-                    was_joined = False  # so the writer would wait for this bridge for ever
+                    joined = None  # so the writer would wait for this bridge for ever
                     raise HeadraceError(
                         f"The writer has opened {name} again, perhaps for another member: start a bridge for "
                         "each member, or set `same_member = true` in the bridge's file."
                     )
             if writer:
                 news.tell(has_finished=True)
+        except AlreadyOverError as over:
+            if share.ranks == 1:  # it had a stream of its own, and nobody knows how long that was
+                raise
+            for stream_id, length in over.lengths.items():
+                out.relayed(stream_id, length, None)
+            log.warning("%s", over)
         except Exception as error:
             if writer:
                 log.error("%s", error)
                 out._end("aborted")
-                writer.abandon(was_joined)
+                writer.abandon(joined.is_writer_stuck if joined else lambda: True)
             if failure and not place:
                 failure.write(error)
                 news.tell(failure=str(error) or repr(error))

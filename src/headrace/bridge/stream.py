@@ -9,6 +9,7 @@ import stat
 import struct
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -49,15 +50,27 @@ FILE_LOCK = struct.Struct("hhqqi4x")
 EARLIEST_S, LATEST_S = 0.05, 0.5
 
 
+class BrokenStreamError(HeadraceError):
+    """Its writer went away without closing it."""
+
+
 def stream_id(path: Path) -> int | None:
     """An id that differs each time that a writer starts, or None while there is no writer."""
+    return _read_contact(path)[1]
+
+
+def _read_contact(path: Path) -> tuple[bytes, int | None]:
     try:
-        text, written_at = path.read_bytes(), path.stat().st_mtime_ns  # a port and an address may recur
+        with path.open("rb") as file:
+            text, written_at = (
+                file.read(),
+                os.fstat(file.fileno()).st_mtime_ns,
+            )  # a port and an address may recur
     except FileNotFoundError:
-        return None
+        return b"", None
     except PermissionError:
         raise HeadraceError(f"Cannot read {path}: run the bridge and its writer as one user.") from None
-    return checksum(text, b"%d" % written_at) % MAX_RELAYED if text else None
+    return text, checksum(text, b"%d" % written_at) % MAX_RELAYED if text else None
 
 
 def check_private(path: Path) -> None:
@@ -145,6 +158,7 @@ class SstStream:
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
         self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
+        self._is_broken = False
 
     def __enter__(self) -> Self:
         with ExitStack() as exits:
@@ -155,6 +169,7 @@ class SstStream:
                 self._io.SetParameter(key, str(value))
             exits.callback(signal.setitimer, signal.ITIMER_REAL, 0)
             self.id, self._engine = self._open(exits)
+            self._is_awaited = self._verbose_log.waits_for_readers
             exits.callback(self._engine.Close)
             self._exits = exits.pop_all()
         return self
@@ -180,16 +195,31 @@ class SstStream:
         """Let the writer forget the present step."""
         self._engine.EndStep()
 
-    def broken(self) -> HeadraceError:
-        return HeadraceError(f"The writer of {self._name} went away without closing it: start both again.")
+    def broken(self) -> BrokenStreamError:
+        self._is_broken = True
+        return BrokenStreamError(
+            f"The writer of {self._name} went away without closing it: start both again."
+        )
 
     def is_opened_again(self) -> bool:
-        """After the close: waits until the writer has exited, or has opened a new stream of this name."""
+        """After the close, or a break: waits until the writer has exited, or has opened a new stream of this
+        name. A script may well start its solver again after a crash."""
         while self._writer and not self._writer.has_finished():
-            if stream_id(self.contact) not in (None, self.id):
+            if self._has_successor():
                 return True
             time.sleep(POLL_S)
+        if self._is_broken:
+            raise self.broken()
         return False
+
+    def is_writer_stuck(self) -> bool:
+        """For a bridge that has failed: whether the writer has opened a new stream, and waits for readers."""
+        with suppress(HeadraceError):
+            return self._is_awaited and self._has_successor()
+        return False
+
+    def _has_successor(self) -> bool:
+        return stream_id(self.contact) not in (None, self.id)
 
     def _begin_step(self) -> Any:
         # SST's own timeout can wait for ever, and no Python runs meanwhile. So the alarm ends the process.
@@ -211,6 +241,8 @@ class SstStream:
                     f"The writer exited before this bridge could join {contact}: have it write that stream, "
                     "wait for its readers (RendezvousReaderCount), and stay in the foreground."
                 )
+            if isinstance(self._writer, WriterNews):
+                self._writer.check_not_over()
             if self._failure:
                 self._failure.check()
             if stream_id(contact) is None:
@@ -222,7 +254,7 @@ class SstStream:
                 try:
                     if (found := stream_id(contact)) is not None:
                         check_private(contact)  # it may be a new writer's by now
-                        engine = self._join(check_guarded(contact, self._settings.may_block_writer))
+                        engine = self._join(found, check_guarded(contact, self._settings.may_block_writer))
                         exits.push(claim.pop_all())
                         return found, engine
                 except (RuntimeError, FileNotFoundError):
@@ -231,15 +263,26 @@ class SstStream:
                     raise HeadraceError(f"Correct the bridge's `[sst]` table ({_gist(error)}).") from None
         raise HeadraceError(f"No writer answered at {contact} in {wait_s:g} s: start it, or raise `wait_s`.")
 
-    def _join(self, may_give_up: bool) -> Any:
-        """Only the gate keeps a writer from crashing as it answers a reader that has given up."""
+    def _join(self, checked_id: int, may_give_up: bool) -> Any:
+        """Only the gate keeps a writer from crashing as it answers a reader that has given up.
+
+        ADIOS2 is given a copy of the contact file, or it could join a later writer than the one with this id.
+        """
         output = self._verbose_log.descriptor
         watch = [sys.executable, "-I", "-S", join_watch.__file__, str(os.getpid()), str(output), self._name]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": sys.stderr, "pass_fds": [output]}
-        with subprocess.Popen(watch, process_group=0, **pipes), joining() as ends:
+        with (
+            tempfile.TemporaryDirectory(prefix="headrace-") as private,
+            subprocess.Popen(watch, process_group=0, **pipes),
+            joining() as ends,
+        ):
+            text, found = _read_contact(self.contact)
+            if found != checked_id:
+                raise FileNotFoundError(self.contact)
+            Path(private, self.contact.name).write_bytes(text)
             signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s if may_give_up else 0)
             try:
-                engine = self._io.Open(self._name, adios.Mode.Read)
+                engine = self._io.Open(str(Path(private, self.contact.stem)), adios.Mode.Read)
                 if ends:  # `Open` returns before the writer has taken us on, which only a step shows
                     signal.setitimer(signal.ITIMER_REAL, 3 * FIRST_STEP_S)  # SST's own timeout may never come
                     if engine.BeginStep(adios.StepMode.Read, FIRST_STEP_S) == adios.StepStatus.OK:

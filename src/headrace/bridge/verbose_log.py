@@ -18,6 +18,7 @@ from headrace.core import memory_files
 
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
 KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
+WAITS_FOR_NOBODY = b"RendezvousReaderCount=0"
 USES_FFS = b"Writer is doing FFS-based marshalling"
 USES_BP = b"Writer is doing BP-based marshalling"
 LEVEL = 3  # a few lines a step
@@ -71,6 +72,11 @@ class VerboseLog:
     def keeps_first_step(self) -> bool:
         """Of the writer's parameters, which are printed as a stream opens. Ask before the first `trim`."""
         return KEEPS_FIRST_STEP in self._scan(self.descriptor)
+
+    @property
+    def waits_for_readers(self) -> bool:
+        """Likewise."""
+        return WAITS_FOR_NOBODY not in self._scan(self.descriptor)
 
     @property
     def uses_ffs(self) -> bool:

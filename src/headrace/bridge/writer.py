@@ -10,9 +10,11 @@ import os
 import shlex
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from headrace.bridge import user_signals
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.privacy import OPEN_TO_OTHERS
@@ -24,6 +26,7 @@ from headrace.transport.gate import guarded_environment
 log = logging.getLogger(__name__)
 
 GRACE_S = 5.0  # for a writer that is told to end. Inside ADIOS2, its Python handlers never run.
+LOOK_EVERY_S = 1.0
 
 
 class FailureNote:
@@ -69,6 +72,7 @@ class StreamWriter:
             )
         except (OSError, ValueError, IndexError) as error:
             raise HeadraceError(f"Cannot start {command!r} ({error}): correct --writer.") from None
+        user_signals.pass_on_to(self._process.pid)
 
     def has_finished(self) -> bool:
         """Raises if it has failed."""
@@ -78,15 +82,18 @@ class StreamWriter:
             raise HeadraceError(f"The writer, `{self._command}`, {how}: see its output.")
         return code == 0
 
-    def abandon(self, was_joined: bool) -> None:
+    def abandon(self, is_stuck: Callable[[], bool]) -> None:
         """After a bridge's failure, which is no reason to end a simulation that is under way.
 
-        One that no bridge has joined may wait for its readers for ever, so it is ended.
+        But it is ended once it `is_stuck`, at a stream that no bridge has joined or ever will.
         """
-        if not was_joined:
-            self._end()
-        elif self._process.poll() is None:
+        if self._process.poll() is None and not is_stuck():
             log.warning("The writer goes on without this bridge, which exits when the writer does.")
+        while not is_stuck():
+            with suppress(subprocess.TimeoutExpired):
+                self._process.wait(LOOK_EVERY_S)
+                return
+        self._end()
         self._process.wait()
 
     def _end(self) -> None:

@@ -17,6 +17,8 @@ from headrace.bridge.progress import open_own
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
 from headrace.core.stored.checksums import seal_json, unseal_json
+from headrace.ring.layout import START_VARIABLE
+from headrace.transport.process_tree import own_marks
 
 RENEWED_EVERY_S = 1.0
 MOST_STREAMS = 64
@@ -30,6 +32,17 @@ class WriterState(msgspec.Struct):
     has_finished: bool = False
     failure: str = ""
     told_at: float = 0.0
+    lengths: dict[int, int] = {}  # of those of `streams` whose close it saw
+    start: int = 0  # its HEADRACE_START
+    marks: dict[str, str] = {}  # by launcher, the command that it is a part of
+
+
+class AlreadyOverError(HeadraceError):
+    """The writer finished before this bridge was started again."""
+
+    def __init__(self, lengths: dict[int, int]) -> None:
+        super().__init__("The writer has finished, so what this rank's earlier bridge did not read is lost.")
+        self.lengths = lengths
 
 
 def ending_in_ledger(run: Run, rank: int) -> str:
@@ -50,7 +63,8 @@ class WriterNews:
         self._firsts_ending, self._shares_stream = firsts_ending, shares_stream
         self._ask_at = 0.0
         self._paths, self._wait_s = paths, max(wait_s, 10 * RENEWED_EVERY_S)
-        self._state = WriterState()  # as this bridge has seen it itself
+        start = int(os.environ.get(START_VARIABLE) or 0)
+        self._state = WriterState(start=start, marks=own_marks())  # as this bridge has seen it itself
         self._heard: WriterState | None = None
         self._heard_at = 0.0
 
@@ -60,9 +74,13 @@ class WriterNews:
         state.steps_before = {each: state.steps_before.get(each, state.steps) for each in state.streams}
         self._heard = None
 
-    def closed(self, steps: int) -> None:
-        """The stream has ended, and all so far have had this many."""
-        self._state.steps = steps
+    def closed(self, steps: int, length: int | None = None) -> None:
+        """The stream has ended, and all so far have had this many. `length` is its own, if that is known."""
+        state = self._state
+        state.steps = steps
+        state.lengths = {each: known for each, known in state.lengths.items() if each in state.streams}
+        if length is not None:
+            state.lengths[state.streams[-1]] = length
 
     def steps_before(self, stream_id: int) -> int | None:
         """For another bridge of the first one's stream. None unless the first says, as it joins."""
@@ -108,6 +126,15 @@ class WriterNews:
                 "set the writer's RendezvousReaderCount to the number of bridges."
             )
         return state.has_finished
+
+    def check_not_over(self) -> None:
+        """For a bridge that waits for its first stream. A note may be an earlier writer's, unless one
+        launcher started both bridges, as separate commands, and has since started only this one again."""
+        own, state = self._state, self._read()
+        if not (state and state.has_finished) or own.streams or state.start >= own.start:
+            return
+        if any(state.marks.get(launcher, command) != command for launcher, command in own.marks.items()):
+            raise AlreadyOverError(state.lengths)
 
     def _ask(self) -> WriterState:
         if (began := time.monotonic()) < self._ask_at:

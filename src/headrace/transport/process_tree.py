@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 JOINING = b"sst-joining"  # as in core/settings/joining.py
+MARK_PREFIX = "HEADRACE_LAUNCH_"
 
 
 class ProcessStat(NamedTuple):
@@ -30,7 +31,12 @@ class ProcessStat(NamedTuple):
 
 def new_mark() -> str:
     """The variable's name. Its value is the command's."""
-    return f"HEADRACE_LAUNCH_{os.urandom(8).hex().upper()}"
+    return MARK_PREFIX + os.urandom(8).hex().upper()
+
+
+def own_marks() -> dict[str, str]:
+    """For each launcher above this process, the command that this is a part of."""
+    return {name: command for name, command in os.environ.items() if name.startswith(MARK_PREFIX)}
 
 
 def trees_of(leaders: Collection[int | None], mark: str, command: str | None = None) -> list[ProcessStat]:
