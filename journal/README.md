@@ -33,7 +33,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
 | A missed close | It takes `give_up_s` to end a process that can see no sign of it, and a trainer that sees no keeper's directory and comes too late raises | [bounded waits](bounded-waits.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
-| "Best" | It is refused across a resume. After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
+| "Best" | It is [an estimate across a resume](one-scale.md). After a spike in the loss it is within 5% of the truly best in only 73 to 80% of runs. | [comparing checkpoints](comparing-checkpoints.md) |
 | A float32 gradient | Over 1e34 / samples it is refused | [physical units](physical-units.md) |
 | What cannot be detected | 1007, 1009, part of 3010, 3016, N18, N19 and N24 | [disks](undetectable-disks.md), [scripts](undetectable-scripts.md) |
 | Size | The cures were to remove more lines than they added, and did not: `src/` and `clients/` gained 4,900 lines and lost 2,600 | |
@@ -81,13 +81,13 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | The optimizer's step | [early-step](early-step.md), [round-end](round-end.md), [trainer-seconds](trainer-seconds.md), [late-mean](late-mean.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
-| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [counting-copies](counting-copies.md) |
-| What cannot be detected | [undetectable-disks](undetectable-disks.md), [undetectable-scripts](undetectable-scripts.md) |
+| Wrong reports | [true-reports](true-reports.md), [one-outcome](one-outcome.md), [success-on-committed-facts](success-on-committed-facts.md), [comparing-checkpoints](comparing-checkpoints.md), [one-scale](one-scale.md), [counting-copies](counting-copies.md), [fresh-evidence](fresh-evidence.md) |
+| What cannot be detected | [undetectable-disks](undetectable-disks.md), [waiting-for-old-disks](waiting-for-old-disks.md), [undetectable-scripts](undetectable-scripts.md) |
 | Network cards, and fast links | [stripes](stripes.md), [exchange-roofline](exchange-roofline.md) |
 | Resuming, and missing a close | [resuming](resuming.md), [bounded-waits](bounded-waits.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
-| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [conda](conda.md) |
+| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [bequests-with-receipts](bequests-with-receipts.md), [reservoir-sweeps](reservoir-sweeps.md), [conda](conda.md) |
 | Finding bugs | [last-checks](last-checks.md), [drain-with-samples-left](drain-with-samples-left.md), [when-every-holder-dies](when-every-holder-dies.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [replays-in-the-check](replays-in-the-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [steady-runs](steady-runs.md), [excuses](excuses.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md), [slices-by-the-grid](slices-by-the-grid.md) |

@@ -41,10 +41,12 @@ from headrace.core.stored.records import (
     previous_segment,
 )
 from headrace.ledger.traces import traced_feeders
+from headrace.protocol.log.forgetting import orders_of
+from headrace.ring.lost_calls import all_calls
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
 from headrace.ring.unread import puts_of_closed_ranks
-from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back
+from headrace.storage.copies import is_in_doubt, outdated_copies, rolled_back, unvouched
 from headrace.storage.identity import (
     check_directories,
     check_formats,
@@ -82,9 +84,9 @@ def pointers_on_disk(run: Run) -> list[CommitPointer]:
 
 
 def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
-    paths = [run.keeper_directory(index) / "head.json" for index in range(len(run.config.run.keepers))]
     pointers, problem = {}, None
-    for index, path in enumerate(paths):
+    for index in run.keepers_in_sight():
+        path = run.keeper_directory(index) / "head.json"
         try:
             pointer = CommitPointer.from_json(read_whole(path))
             if not pointer.is_of(run.config.run.id):
@@ -147,7 +149,7 @@ def _heads_on_disk(run: Run) -> list[CommitPointer]:
                 heads.append(pointer)
         _being_read.discard(path)
 
-    for index in range(len(run.config.run.keepers)):
+    for index in run.keepers_in_sight():
         if (path := run.keeper_directory(index) / "head.json") not in _being_read:
             _being_read.add(path)
             looks.append(threading.Thread(target=look, args=(path,), name="headrace-head", daemon=True))
@@ -168,15 +170,20 @@ def await_keepers(run: Run) -> Replies:
     return replies
 
 
+def noted_orders(directory: Path) -> list[Forgetting]:
+    """The orders to forget that the command and ranks have left, whether a leader has taken them or not."""
+    return read_notes(directory) + orders_of(all_calls(directory))
+
+
 class Source:
     def __init__(self, run: Run, replies: Replies, pointer: CommitPointer | None = None) -> None:
         self._run, self.config = run, run.config
         self.down, self.silent = not replies.alive, replies.silent
-        everyone = range(len(run.config.run.keepers))
+        everyone, in_sight = range(len(run.config.run.keepers)), run.keepers_in_sight()
         self.is_leaders = bool(pointer or replies.answer)
         self._refusal = replies.refusal
         # A keeper may go on if it is frozen, refuses this reader, or has an address that means nothing here.
-        self.silent |= self.down and any(is_held(run.keeper_lock(index)) for index in everyone)
+        self.silent |= self.down and any(n not in in_sight or is_held(run.keeper_lock(n)) for n in everyone)
         seems_crashed = self.down and not self.silent and not replies.refusal
         self.crashed = seems_crashed and all(
             are_locks_seen(run.directory, run.keeper_lock(i)) for i in everyone
@@ -214,9 +221,13 @@ class Source:
         self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated | doubted))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
+        # Keepers would not go on from these either: one may be an old image, beside a laggard.
+        is_open = self.pointer is not None and self.pointer.close is None
+        self._is_unvouched = is_short and is_open and bool(on_disk) and bool(unvouched(run) & on_disk.keys())
+        self.may_be_behind |= self._is_unvouched
         self.may_be_behind |= self._is_unused or 0 < len(on_disk) == len(went_back)
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
-        self._disks = list(everyone)
+        self._disks = in_sight
         self._chosen_close: int | None = None
         self._connections: dict[int, Connection] = {}
 
@@ -257,7 +268,7 @@ class Source:
             )
         self.pointer = max(found, key=lambda pointer: pointer.serial)
         if close:  # 0 is any close of a release that did not count them, so it vouches for nothing
-            self.is_superseded = self.may_be_behind = self._is_unused = False
+            self.is_superseded = self.may_be_behind = self._is_unused = self._is_unvouched = False
         self._chosen_close = close
 
     def doubts(self) -> list[str]:
@@ -272,6 +283,11 @@ class Source:
             ]
         if self.may_be_behind and self.pointer and self.pointer.phase is Phase.CLOSED:
             return [f"{self._in_sight()}. If the run was resumed without it, the others have more."]
+        if self._is_unvouched and self._directories >= len(self.config.run.keepers) - 1:
+            return [
+                f"{self._in_sight()}. After a reboot, or on another machine, nothing shows that none of them "
+                "went back to a snapshot, so the missing one may have later commits."
+            ]
         if self.may_be_behind:
             return [f"{self._in_sight()}, so this may be behind the others."]
         return []
@@ -376,8 +392,7 @@ class Source:
         return read_overruns(self._run.directory)
 
     def orders_to_forget(self) -> list[Forgetting]:
-        """The command's, whether a leader has taken them or not."""
-        return read_notes(self._run.directory)
+        return noted_orders(self._run.directory)
 
     def traces(self) -> dict[int, str]:
         return traced_feeders(self._run.directory)

@@ -1,5 +1,6 @@
 """The stager's process: it listens, runs a `Stager` on the real host, and restarts if declared dead."""
 
+import gc
 import logging
 import os
 import signal
@@ -7,10 +8,16 @@ import sys
 import threading
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from threading import Thread
 from typing import Any
 
 from headrace.client.close_detector import CloseDetector
 from headrace.client.exits import ask_to_be_spared
+from headrace.core.errors import HeadraceError
+from headrace.core.handlers import start_without_signals
+from headrace.core.hung_folders import HUNG_AFTER_S
 from headrace.core.settings.privacy import SAFE_PATH, check_parents
 from headrace.core.settings.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
@@ -28,6 +35,8 @@ log = logging.getLogger(__name__)
 
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
+# A collection takes 0.2 s for each million objects, and a block is several. So only young ones are looked at.
+COLLECTIONS = 50_000, 2, 1 << 30
 
 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
@@ -69,16 +78,43 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
     world.loop.on_term = partial(stager.leave, partial(end, False))
+    world.loop.soon(partial(gc.set_threshold, *COLLECTIONS))
     world.run()
     if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
         raise SystemExit(128 + signal.SIGTERM)
     return endings[0]
 
 
+def _check_folder(folder: Path) -> None:
+    """Now, since at the close a refusal would cost the samples. A disk that hangs must cost no training."""
+    refusals: SimpleQueue[HeadraceError | None] = SimpleQueue()
+
+    def check() -> None:
+        refusal = None
+        try:
+            check_parents(folder)
+        except HeadraceError as error:
+            refusal = error
+        refusals.put(refusal)
+
+    def end_if_refused() -> None:
+        if refusal := refusals.get():
+            log.error("%s", refusal)
+            os._exit(1)  # before it trains on what a stranger may have put there
+
+    start_without_signals(Thread(target=check, daemon=True).start)
+    try:
+        if refusal := refusals.get(timeout=HUNG_AFTER_S):
+            raise refusal
+    except Empty:
+        log.warning("The disk of %s does not answer, so this stager starts without it", folder)
+        start_without_signals(Thread(target=end_if_refused, daemon=True).start)
+
+
 def run_stager(run: Run, node: str | None, host: str | None) -> None:
     start_logging("stager", node_name(node))
     check_settled(run)
-    check_parents(Folder(run).path)  # at the close, a refusal would cost the samples
+    _check_folder(Folder(run).path)
     if serve(run, node, host):
         # The ledger has written off its samples. A new image of the process is the surest way to forget
         # them, and leaves the old memory untouched for trainers that are still reading it.

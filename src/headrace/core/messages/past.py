@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from headrace.core.attempts import RankAttempt
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
@@ -25,6 +26,7 @@ class Label(Struct, frozen=True, array_like=True):
     # era: stagers may have had unequal parts of it, and each gives the same bytes.
     worth: Amount = 1.0
     load: Amount = 0.0  # how many were offered for each that was kept at that time: see replay_weights.py
+    attempt: RankAttempt | None = None  # format 8 does not say
 
 
 class WantPast(Message):
@@ -36,9 +38,17 @@ class WantPast(Message):
 
 
 class Bequest(Message):
-    """From a stager that is about to end. Its reservoirs follow, as if they had been asked for."""
+    """From a stager that is about to end. Its reservoirs follow, once `Inherited` has accepted them."""
 
     restore: tuple[int, int]  # as in WantPast
+    needs_trainer: bool = False  # some of its samples are to be served again after a retrain
+
+
+class Inherited(Message):
+    """A receipt for a bequest."""
+
+    blocks: Natural  # that have been taken from this link so far
+    is_last: bool  # no more will be
 
 
 class PastBlock(Cargo):

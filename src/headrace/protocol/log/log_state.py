@@ -442,6 +442,9 @@ class LogState(Struct):
                     self.is_training_on_cut, self.trained_on = False, []
                     self.training_on_updates, self.training_on_s, self.left_with = 0, 0.0, -1
 
+    def has_signed_off(self, process: int) -> bool:
+        return process in self.accounts and self.accounts[process].signed_off
+
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
         members = {member.id for member in self.layout.members()}
@@ -519,8 +522,7 @@ class LogState(Struct):
         self.scored_at[score.trainer] = max(score.version, self.scored_at.pop(score.trainer, -1))
         if len(self.scored_at) > MAX_TRAINERS_REMEMBERED:
             del self.scored_at[next(iter(self.scored_at))]
-        if score.comparison:
-            self.grades.enter(score.version, score.comparison)
+        self.grades.enter(score)
         if score.version in self.undone or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)

@@ -6,6 +6,7 @@ It tells the leader of the edition only once no trainer at work here can still u
 """
 
 from headrace.core.messages.assignment import SampleOrders
+from headrace.core.stored.eras import place_of
 from headrace.core.stored.forgetting import Forgot, ForgottenSteps
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
@@ -32,19 +33,25 @@ class Forgetter:
         self._eval_buffer.forget(steps)
         self._trainers.recall_batches(self._is_forgotten)
         for reservoir in self._reservoirs:
-            self._count_out(reservoir, reservoir.forget(steps), is_whole=False)
+            reservoir.forget(steps)
+            self._count_out(reservoir, reservoir.take_forgotten(), is_whole=False)
 
     def tick(self) -> None:
         for reservoir in self._reservoirs:
+            self._count_out(reservoir, reservoir.take_forgotten(), is_whole=False)
             self._count_out(reservoir, reservoir.take_turned_away(), is_whole=True)
 
     def _count_out(self, reservoir: Reservoir, gone: list[tuple[int, int]], is_whole: bool) -> None:
         for era, samples in gone:
-            self._view.event_buffer.note_forgotten(Forgot(era, reservoir.use, samples, self._swept, is_whole))
+            among = reservoir.weight(place_of(reservoir.eras, era))
+            self._view.event_buffer.note_forgotten(
+                Forgot(era, reservoir.use, samples, self._swept, is_whole, among)
+            )
 
     def edition(self) -> int:
         """As in SampleStatus."""
         if self._done != self._swept and self._is_settled():
+            self.tick()
             self._done = self._swept
         return self._done
 
@@ -54,6 +61,7 @@ class Forgetter:
         batches = (batch for session in active for batch in session.supply.batches.values())
         return not (
             self._buffer.is_busy
+            or any(reservoir.sweeps for reservoir in self._reservoirs)
             or may_land
             or any(self._is_forgotten(draw.block) for batch in batches for draw in batch.draws)
             or any(map(self._eval_buffer.has_lent_forgotten, active))
