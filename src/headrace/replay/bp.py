@@ -42,10 +42,10 @@ def frames(settings: ReplaySettings, path: Path) -> Iterator[Frame]:
         if not openpmd.is_openpmd(step):
             yield plain.of(step, UNNUMBERED, has_all_attributes=True)
             continue
-        whole: Step | Pieces = step
+        whole: Step | PiecedStep = step
         if count > 1 and not step.number and _is_file_based(step):
-            whole = Pieces.of(partial(_steps, path, unpacker.fill)) or step
-        scalar = partial(scalars.read, whole.last if isinstance(whole, Pieces) else step)
+            whole = PiecedStep.of(partial(_steps, path, unpacker.fill)) or step
+        scalar = partial(scalars.read, whole.last if isinstance(whole, PiecedStep) else step)
         for frame in openpmd.frames(whole, scalar, _unlisted(whole, seen)):
             unpacker.follow(frame.step)
             seen.add(frame.step)
@@ -86,7 +86,7 @@ def _is_file_based(step: Step) -> bool:
     return bool(step.attribute("/iterationEncoding") == "fileBased")
 
 
-class Pieces:
+class PiecedStep:
     """The steps of one iteration's file as one, if its writer flushed each few arrays to a step of their own.
 
     It has what `openpmd.Paths` asks for.
@@ -101,11 +101,11 @@ class Pieces:
         self.owners = self.last.owners
 
     @staticmethod
-    def of(steps: Callable[[], Iterator[Step]]) -> "Pieces | None":
+    def of(steps: Callable[[], Iterator[Step]]) -> "PiecedStep | None":
         """None if an array comes again, since the steps are then attempts."""
         written = [[*step.variables] for step in steps()]
         homes = {name: number for number, names in enumerate(written) for name in names}
-        return Pieces(steps, homes, len(written) - 1) if len(homes) == sum(map(len, written)) else None
+        return PiecedStep(steps, homes, len(written) - 1) if len(homes) == sum(map(len, written)) else None
 
     def attribute(self, name: str) -> Any:
         return None if name.startswith(openpmd.GROUPS) else self.last.attribute(name)

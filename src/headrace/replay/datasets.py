@@ -21,7 +21,7 @@ NUMBERS = "biufc"
 class Dataset:
     """An array of either library, or one member of its records."""
 
-    values: Any  # in HDF5, a `Stored`
+    values: Any  # in HDF5, a `CheckedDataset`
     member: str | None = None
     is_attribute: bool = False
 
@@ -70,7 +70,7 @@ def in_hdf5(layout: StepLayout, path: Path) -> Iterator[Frame]:
                 continue
             note_attributes(f"{name}/", node)
             if isinstance(node, h5py.Dataset):
-                found.update(_members(name, holes.Stored(file, name, node)))
+                found.update(_members(name, holes.CheckedDataset(file, name, node)))
         if needed := [name for name in broken if _may_need(layout, name)]:
             raise holes.broken_link(needed[0], path)
         if layout.axis is not None:

@@ -1,7 +1,7 @@
 """The one way in which an HDF5 dataset is read. It refuses what cannot be shown to have been written.
 
 For a chunk, a source or an external file that is not there, the library gives zeros, a fill value or the
-reader's own old memory, and no error. So `Stored` looks at the storage before its first read, and for fill
+reader's own old memory, and no error. So `CheckedDataset` looks at the storage before its first read, and for fill
 values in every read. Cells that were skipped within a chunk, with no fill value, cannot be told from zeros.
 """
 
@@ -46,7 +46,7 @@ def broken_link(name: str, path: Path) -> HeadraceError:
     )
 
 
-class Stored:
+class CheckedDataset:
     """A dataset. One that a link leads to is opened for each read, since an index may link to thousands."""
 
     def __init__(self, file: Any, name: str, dataset: Any, *, is_patch: bool = False) -> None:

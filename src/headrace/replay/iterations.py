@@ -100,7 +100,7 @@ def in_hdf5(path: Path) -> Iterator[Frame]:
     def array(name: str, node: Any) -> Array:
         if node is None:
             raise holes.broken_link(name, path)
-        stored = holes.Stored(file, name, node, is_patch=bool(REFINED.search(name)))
+        stored = holes.CheckedDataset(file, name, node, is_patch=bool(REFINED.search(name)))
 
         def fill(row: int, out: Values) -> None:
             with reading(f"{name!r} in {path}"):

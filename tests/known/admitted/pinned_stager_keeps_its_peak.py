@@ -10,34 +10,17 @@ import tempfile
 import time
 from pathlib import Path
 
-import headrace
-
 sys.path.insert(0, str(Path(__file__).parents[3]))
 from tests.system import test_memory as rig
 
 WAIT_S = 45
 
 node = 1 if "control" in sys.argv else 0
-settings = {
-    "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
-    "training": {"update_log_mb": rig.LOG_MIB, "checkpoint_every_s": 2},
-}
-with (
-    tempfile.TemporaryDirectory() as scratch,
-    headrace.LocalRun(
-        Path(scratch, "run"),
-        simulation=[sys.executable, "-c", rig.SIMULATION],
-        training=[sys.executable, "-c", rig.TRAINING],
-        stagers=2,
-        trainers=2,
-        env=rig.ENV,
-        settings=settings,
-    ) as run,
-):
+with tempfile.TemporaryDirectory() as scratch, rig.launch(Path(scratch, "run"), 2) as run:
     try:
-        rig.see_both_train(run, 50)
+        rig.see_all_train(run, 50)
         rig.level_before_a_pause(run, node)
-        rig.see_both_train(run, 30)
+        rig.see_all_train(run, 30)
     except AssertionError as error:
         print(f"the pause could not be made: {error}")
         sys.exit(2)

@@ -36,7 +36,11 @@ for batch in trainer.batches(4):
 def judge(rig):
     Path("simulate.py").write_text(SIMULATION.replace("0.5", "0.05"))
     with rig.running(CONTROL, settings={"training": {"held_out_share": 0.3, "evaluate_every": 5}}):
-        rig.until(lambda: rig.notes("evaluated")[1:], "no evaluation")
+        rig.until(lambda: rig.notes("same")[10:], "no training")
+        before = len(rig.notes("evaluated"))
+        rig.until(lambda: rig.notes("evaluated")[before + 1 :], "no evaluation")
+        before = len(rig.notes("same"))
+        rig.until(lambda: rig.notes("same")[before:], "no step after an evaluation")
     moved = len(rig.notes("same", same=False))
     return moved > 0, f"{moved} of {len(rig.notes('same'))} draws were not those of the training's seed"
 
