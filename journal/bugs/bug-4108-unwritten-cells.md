@@ -6,7 +6,7 @@
 
 **Cause.** Only plain fields were checked, and a virtual one only for its files' names. openPMD-api calls every cell of an HDF5 dataset written.
 
-**Fix.** Every HDF5 read goes through `Stored`, which follows sources and external files, and looks for fill values. See [the design](../replay-only-reads.md).
+**Fix.** Every HDF5 read goes through `CheckedDataset`, which follows sources and external files, and looks for fill values. See [the design](../replay-only-reads.md).
 
 **Test.** `tests/replay/test_holes.py`.
 

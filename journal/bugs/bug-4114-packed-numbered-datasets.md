@@ -6,7 +6,7 @@
 
 **Cause.** The check looked for `u/scale_factor` by name, and such a dataset's attribute had another.
 
-**Fix.** `Stored` asks the dataset itself, and a virtual one's sources. Packed values are refused, as they were elsewhere. See [the design](../replay-only-reads.md).
+**Fix.** `CheckedDataset` asks the dataset itself, and a virtual one's sources. Packed values are refused, as they were elsewhere. See [the design](../replay-only-reads.md).
 
 **Test.** `test_numbered_datasets_that_are_packed_are_refused`.
 

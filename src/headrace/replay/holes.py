@@ -1,8 +1,9 @@
 """The one way in which an HDF5 dataset is read. It refuses what cannot be shown to have been written.
 
 For a chunk, a source or an external file that is not there, the library gives zeros, a fill value or the
-reader's own old memory, and no error. So `CheckedDataset` looks at the storage before its first read, and for fill
-values in every read. Cells that were skipped within a chunk, with no fill value, cannot be told from zeros.
+reader's own old memory, and no error. So `CheckedDataset` looks at the storage before its first read,
+and for fill values in every read. Cells that were skipped within a chunk, with no fill value, cannot be told
+from zeros.
 """
 
 import math
