@@ -20,7 +20,7 @@ def samples_in(parts):
 
 def the_oldest(buffer, size):
     """In place of a random draw, which would seldom have the same sample twice."""
-    blocks = [block for stratum in buffer.reservoir.strata for block in stratum.snapshot()]
+    blocks = [block for stratum in buffer.reservoir.strata for block in stratum.blocks]
     return [Draw(block, 0, len(block.span), False) for block in blocks[:4]], 0
 
 

@@ -6,8 +6,15 @@ blocks replace each other a million young ones gather, and the next collection s
 
 import ctypes
 import gc
+from typing import Any
 
 _untrack = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_GC_UnTrack", ctypes.pythonapi))
+
+
+def untracked_list() -> list[Any]:
+    """For a long one, of objects that are hidden already."""
+    untrack(empty := list[Any]())
+    return empty
 
 
 def untrack(*objects: object) -> None:

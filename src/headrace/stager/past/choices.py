@@ -17,6 +17,7 @@ from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.samples import Span
 from headrace.core.stored.eras import Use
+from headrace.core.untracking import untrack, untracked_list
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, StoredBlock
 from headrace.stager.samples.replay_weights import Floats
@@ -93,7 +94,7 @@ class FairDraw:
         self._reservoirs, self._random, self._undone = reservoirs, random, undone
         self._generator = np.random.default_rng(random.getrandbits(64))
         self._may_repeat = bool(undone and undone.pool.blocks)
-        self._blocks: list[StoredBlock] = []
+        self._blocks: list[StoredBlock] = untracked_list()
         self._sources: list[tuple[Reservoir, Stratum, Sieve]] = []
         self._chosen: list[tuple[NDArray[np.intp], Floats]] = []  # of each of those: places, and worths
         self.stands_for: StandsFor = {}, {}
@@ -109,7 +110,7 @@ class FairDraw:
         pool = self._undone.pool if self._undone and reservoir.use is Use.REPLAY else UndonePool(0)
         numbers, pool_at = [era.number for era in reservoir.eras[1:]], len(self._blocks)
         homes = np.searchsorted(numbers, pool.eras, "right")
-        self._blocks += pool.snapshot()
+        pool.copy_into(self._blocks)
         for at in places:
             stratum, undone = reservoir.strata[at], np.flatnonzero(homes == at)
             counts, worths = np.asarray(pool.counts)[undone], np.asarray(pool.worths)[undone]
@@ -132,7 +133,7 @@ class FairDraw:
                 due,
                 stratum,
             )
-            self._blocks += stratum.snapshot()
+            stratum.copy_into(self._blocks)
 
     def _choose(self, reservoir: Reservoir, lots: list[Lot], nbytes: float) -> None:
         """Thins most the eras of which most is left, so that all come as near as they can to one share."""
@@ -168,7 +169,7 @@ class FairDraw:
             return
         places, worths = (np.concatenate(each) for each in zip(*self._chosen, strict=True))
         ends = list(accumulate(len(each) for each, _ in self._chosen))
-        given: set[StoredBlock] = set()
+        untrack(given := set[StoredBlock]())
         for at in self._generator.permutation(len(places)).data:
             reservoir, stratum, sieve = self._sources[bisect_right(ends, at)]
             if (block := self._blocks[places[at]]) in given:  # one that is partly undone is listed twice

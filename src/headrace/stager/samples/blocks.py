@@ -190,9 +190,9 @@ class BlockPool:
     def _columns(self) -> list["array[Any]"]:
         return [self.lengths, self._keys]
 
-    def snapshot(self) -> list[StoredBlock]:
+    def copy_into(self, blocks: list[Any]) -> None:
         """For a chore, or to pick a few from: see chores.py."""
-        return self.blocks[:]
+        blocks += self.blocks
 
     def add(self, block: StoredBlock) -> None:
         self._place[id(block)] = len(self.blocks)
@@ -208,9 +208,9 @@ class BlockPool:
 
     def absorb(self, other: "BlockPool") -> None:
         """Takes over the blocks of a pool of its own class, which is not to be used again."""
-        blocks = other.snapshot()
-        self._place.update(zip(map(id, blocks), count(len(self.blocks))))
-        self.blocks += blocks
+        first = len(self.blocks)
+        other.copy_into(self.blocks)
+        self._place.update(zip(map(id, self.blocks[first:]), count(first)))
         for column, more in zip(self._columns(), other._columns(), strict=True):
             column.extend(more)
         self.nbytes, self.squares = self.nbytes + other.nbytes, self.squares + other.squares

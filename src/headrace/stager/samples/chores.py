@@ -13,6 +13,7 @@ from itertools import islice
 
 import numpy as np
 
+from headrace.core.untracking import untracked_list
 from headrace.stager.samples.blocks import BlockPool, StoredBlock
 
 BLOCKS_A_TURN = 512  # about 15 ms
@@ -53,9 +54,9 @@ def walk(pools: Iterable[BlockPool]) -> Iterator[StoredBlock]:
 
     A block may have gone by its turn. Pools may change meanwhile, as it goes through a copy of their lists.
     """
-    blocks: list[StoredBlock | None] = []
+    blocks: list[StoredBlock | None] = untracked_list()
     for pool in pools:
-        blocks += pool.snapshot()
+        pool.copy_into(blocks)
     for at in np.random.default_rng(len(blocks)).permutation(len(blocks)).data:
         block, blocks[at] = blocks[at], None  # or the memory of those that have gone would stay in use
         assert block is not None
@@ -77,7 +78,7 @@ class Sweeps:
         self._changes.append(change)
         self._endings.append(then)
         self._count += 1
-        self._chores.begin("sweep", self._sweep())
+        self._chores.begin_unless_running("sweep", self._sweep())
 
     def apply(self, block: StoredBlock) -> None:
         """Call it before a block is drawn, changed or put in a pool. It may move the block, or remove it."""
@@ -87,9 +88,12 @@ class Sweeps:
                 change(block)
 
     def _sweep(self) -> Chore:
-        for block in walk(self._pools()):
-            self.apply(block)
-            yield
+        walked = -1
+        while walked != self._count:  # another may have begun meanwhile
+            walked = self._count
+            for block in walk(self._pools()):
+                self.apply(block)
+                yield
         endings, self._endings, self._changes = self._endings, [], []
         for ending in endings:
             ending()
