@@ -7,7 +7,7 @@
 | Who inherits? | Any member that accepts. The leaver asks its row and those that the leader names first, and then the others in turn, four at a time. A leaver refuses. | Only heirs that the leader names. Its list is a heartbeat old, so refusals are needed anyway, and a keeper may end together with the stager. |
 | How long? | For as long as anything moves, and `lost_after_s` more | `carry_over_s`: the time grows with the reservoir, so any deadline is wrong for some run. A second SIGTERM ends it. |
 | What if an heir begins to leave, or hears of a restore first? | It gives a last receipt. The rest is cut afresh, after any sweep, for another link. | Beginning again would give some originals to two heirs. |
-| What if a link breaks? | Blocks with no receipt go to another heir, as saved samples do: a retrain serves them, but not as fresh. | As originals, a retrain could serve them as fresh twice (I13). |
+| What if a link breaks? | Blocks with no receipt go to another heir, but not as originals. | As originals, a retrain could serve them as fresh twice (I13). |
 | Does the leaver let go of what has a receipt? | No. If the run closes meanwhile it saves everything, and the next job takes each sample once. | |
 | How does the leader know that nothing was lost? | The stager signs off, as a feeder does. That is on record, and the ledger already excuses nothing by such a loss. | A flag in a status may never arrive. |
 | Does a stager with no taker wait? | Yes, unless it has always been alone, or the keepers have gone too | |

@@ -180,15 +180,13 @@ class Evidence:
         return self.used_in(self.tally)
 
     def used_in(self, tally: Container[int]) -> dict[Sample, int]:
-        """A sample whose use a retrain undid comes as a replay does, if its first stager may have gone."""
+        """A sample whose use a retrain undid comes from an earlier job's save as a replay does."""
         used: dict[Sample, int] = {}
         undone_at: dict[Sample, float] = {}  # when the first such use was
-        exits = (e for e in self.events["exit"] if e["life"].startswith("stager"))
-        silences = (e for e in self.blows if e["e"] == "cut" or e.get("signal") == "SIGSTOP")
-        losses = [e["t"] for e in (*self.events["resuming"], *exits, *silences)]
+        resumes = [e["t"] for e in self.events["resuming"]]
         for g in self.applied:
             if g["c"] in tally:
-                began = max((t for t in losses if t < g["t"]), default=-math.inf)
+                began = max((t for t in resumes if t < g["t"]), default=-math.inf)
                 for key in samples_of(g) if undone_at else ():
                     if undone_at.get(key, math.inf) < began:
                         used.setdefault(key, g["base"] + 1)

@@ -157,12 +157,7 @@ def shuffler_of(post):
 
 def originals(run: Run) -> list:
     buffers = [shuffler_of(post).buffer for post in run.site.of("stager") if post.alive]
-    blocks = (
-        block
-        for each in buffers
-        for block in each.reservoir.walk()
-        if not (block.is_copy or block.is_carried)
-    )
+    blocks = (block for each in buffers for block in each.reservoir.walk() if not block.is_copy)
     return [(b.span.put, b.span.lo + at) for b in blocks for lo, hi in b.seen for at in range(lo, hi)]
 
 

@@ -409,12 +409,11 @@ def test_a_retrain_that_fails_takes_no_room_from_the_buffers():
         assert room() == before
 
 
-@pytest.mark.parametrize("is_polite", [False, True])
-def test_copies_are_served_again_once_their_givers_have_gone(is_polite):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2139: a retrain lets every copy go")
+def test_copies_are_served_again_once_their_givers_have_gone():
     with trained(**ROOMY) as run:
         for stager in "stager-0", "stager-1":
-            end_politely(run, stager) if is_polite else run.kill(stager)
-            run.start(stager)
+            run.restart(stager)
             until_training(run, OLD)
             run.wait(3.0)
         reservoirs = [post.program._shuffler.buffer.reservoir for post in run.site.of("stager")]

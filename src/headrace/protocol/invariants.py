@@ -18,7 +18,7 @@ from pyroaring import BitMap
 
 from headrace.core import messages
 from headrace.core.messages import Assignment, Message, Part, Slice, Status
-from headrace.core.samples import PutId
+from headrace.core.samples import PutId, Span
 from headrace.core.stored.records import (
     CommitPointer,
     FileRef,
@@ -77,7 +77,6 @@ class Invariants:
         self._versions: dict[int, Version] = {}
         self._states: dict[int, int] = {}  # by version, once on record
         self._unseen_again: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # since a retrain
-        self._may_be_fresh: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # those, and any carried since
         self._abandoned: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # those, and any fresh again since
         self._retraining = Retraining()
         self._restored_at = 0  # the latest version that is a restore
@@ -106,7 +105,7 @@ class Invariants:
         self._submitted: dict[GradientId, tuple[messages.Gradient, list[Part]]] = {}
         self._unanswered: dict[int, int] = {}  # by trainer: a gradient that has had no verdict
         self._fates: dict[GradientId, int] = {}  # the version that it is in, or 0 if it was called missed
-        self._fresh: dict[int, list[Part]] = {}  # by surviving version
+        self._fresh: dict[int, list[Span]] = {}  # by surviving version
         self._ever_used: defaultdict[PutId, BitMap] = defaultdict(BitMap)
         self._rolled_back: defaultdict[PutId, BitMap] = defaultdict(BitMap)
 
@@ -359,28 +358,22 @@ class Invariants:
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
         if part.is_redone:
-            due = self._abandoned if part.is_carried else self._may_be_fresh
+            due = self._abandoned if part.is_carried else self._unseen_again
             is_due = due[span.put].contains_range(span.lo, span.hi)
             require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
             require("I13", not (part.fresh and part.is_carried), "a saved sample is called fresh")
-            self._redo(part)
-            self._fresh.setdefault(version, []).append(part)
+            self._unseen_again[span.put].remove_range(span.lo, span.hi)
+            self._fresh.setdefault(version, []).append(span)
         elif part.fresh:
             require("I13", not used.range_cardinality(span.lo, span.hi), "a sample is fresh twice")
             used.add_range(span.lo, span.hi)
-            self._fresh.setdefault(version, []).append(part)
+            self._fresh.setdefault(version, []).append(span)
         else:
             require("I13", used.contains_range(span.lo, span.hi), "a sample was replayed before it was used")
             undone = (self._rolled_back[span.put] | self._unseen_again[span.put]).range_cardinality(
                 span.lo, span.hi
             )
             require("I13", not undone, "a sample that was rolled back was replayed")
-
-    def _redo(self, part: Part) -> None:
-        """A copy may be served before its original, which is then still fresh only once."""
-        self._unseen_again[part.span.put].remove_range(part.span.lo, part.span.hi)
-        if part.fresh:
-            self._may_be_fresh[part.span.put].remove_range(part.span.lo, part.span.hi)
 
     def _on_retrain(self, continues: int, old: CommitPointer, new: CommitPointer) -> None:
         assert old.commit is not None and new.commit is not None
@@ -391,23 +384,20 @@ class Invariants:
 
     def _sort_uses(self) -> None:
         self._unseen_again.clear()
-        self._may_be_fresh.clear()
         self._abandoned.clear()
         undoes = self._retraining.undoes
         for version in sorted(self._fresh, key=undoes, reverse=True):
-            for part in self._fresh[version]:
-                span = part.span
+            for span in self._fresh[version]:
                 self._rolled_back[span.put].remove_range(span.lo, span.hi)
                 if undoes(version):
-                    for each in self._abandoned, self._unseen_again, self._may_be_fresh:
-                        each[span.put].add_range(span.lo, span.hi)
-                else:
-                    self._redo(part)
+                    self._abandoned[span.put].add_range(span.lo, span.hi)
+                again = self._unseen_again[span.put]
+                (again.add_range if undoes(version) else again.remove_range)(span.lo, span.hi)
 
     def _undo(self, version: int, checkpoint: int) -> None:
         self._restored_at = version
         for undone in range(checkpoint + 1, version):
-            for span in (part.span for part in self._fresh.pop(undone, ())):
+            for span in self._fresh.pop(undone, ()):
                 self._rolled_back[span.put].add_range(span.lo, span.hi)
         if self._retraining.undone:  # a sample whose second use is erased still has its first
             self._sort_uses()

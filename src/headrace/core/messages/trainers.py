@@ -59,7 +59,7 @@ class Part(Struct, array_like=True, gc=False):
     extents: list[tuple[int, int]]  # (start, stop) of each column
     chance: float = 1.0  # that each sample had of being kept
     is_redone: bool = False  # it is to be used once more, as a retrain has undone its use
-    is_carried: bool = False  # other stagers may redo it too, as a saved one, so it is not `fresh`
+    is_carried: bool = False  # that use was in an earlier job. Others may redo it too, so it is not `fresh`.
 
     @property
     def is_recorded(self) -> bool:

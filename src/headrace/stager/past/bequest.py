@@ -5,7 +5,7 @@ What a retrain has undone goes too, and its heir serves it again. Blocks go in t
 
 The bequest is over when every block has a receipt. Any stager may be an heir, unless it is leaving too. One
 that can take no more says how many it took, and the rest go to another. If a link breaks instead, the blocks
-without a receipt may have arrived, so they go to another as saved samples would: none is fresh twice (I13).
+without a receipt may have arrived, so they go to another as copies: a retrain serves none twice (I13).
 """
 
 from collections import deque
@@ -116,9 +116,8 @@ class Testator(Receiver):
         while len(share.unanswered) < WINDOW_BLOCKS and share.nbytes < WINDOW_BYTES and self._has_more():
             excerpt, is_doubtful = self._next.popleft()
             pieces, block, first = self._draw.cut(excerpt), excerpt.block, share.messages
-            is_own = excerpt.use is Use.REPLAY and not block.is_copy
-            is_carried = is_own and (block.is_carried or is_doubtful)
-            is_original = is_own and not is_carried
+            is_carried = excerpt.use is Use.REPLAY and block.is_carried
+            is_original = excerpt.use is Use.REPLAY and not (block.is_copy or is_carried or is_doubtful)
             for label, schema, parts in pieces:
                 link.send(PastBlock(checksum(*parts), label, schema, is_original, is_carried), *parts)
             share.messages += len(pieces)

@@ -71,7 +71,6 @@ class CarryOver:
     def follow(self, past: Past, last_samples: bool = False) -> None:
         """Call it with each assignment, before any sample is marked as used."""
         before, self._past = self._past, past
-        self._undone.stagers = self._view.members
         for reservoir in self._reservoirs:
             reservoir.follow(past.eras, past.consumers or len(self._view.members))
         self._files.outdated.note_recorded(past.meanings)

@@ -48,7 +48,6 @@ class Heir:
     ) -> None:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self._has_files = undone is not None and not is_bequest
-        self.giver = 0  # the stager that is being asked for copies
         self.eras: tuple[list[int], list[int]] = [], []
         # What has come, even if it has been let go since. A bequest is too large, and has no repeats.
         self._taken = None if is_bequest else SampleSet()
@@ -93,7 +92,7 @@ class Heir:
         block = StoredBlock(span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, 0.0, [])
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for, block.attempt = 1, 1 / label.chance, label.attempt
-        block.is_carried, block.is_bequeathed, block.giver = is_carried, is_original, self.giver
+        block.is_carried, block.is_bequeathed = is_carried, is_original
         block.worth, block.load = label.worth or 1.0, label.load
         block.worth /= self._units.get(label.era, 1.0) if is_used else 1.0
         block.luck = reservoir.key_for(block)

@@ -74,8 +74,7 @@ class Asker(Receiver):
             self._heir, self._ask_at = None, view.clock() + PAUSES_S[min(self._rounds, len(PAUSES_S) - 1)]
             self._rounds += 1
             return
-        heir.giver = self._unasked.pop()
-        link, self._restore = view.dial(heir.giver, "past", self), view.restore
+        link, self._restore = view.dial(self._unasked.pop(), "past", self), view.restore
         used, held_out = (each.capacity / min(GIVERS, len(view.members) - 1) for each in self._reservoirs)
         link.send(WantPast(heir.eras, (used, held_out), self._restore))
         self._link = link, Standstill(link, view.clock, SILENCE_S)

@@ -41,8 +41,7 @@ class StoredBlock:
     used_in: int = 0  # the last version that took fresh samples from it
     # A version, a start and an end for each range that was used: see undone.py.
     uses: "array[int]" = field(default_factory=lambda: array("I"))
-    # Nobody knows who else has it: it is from an earlier job's file, or its giver has gone.
-    is_carried: bool = False
+    is_carried: bool = False  # over from an earlier job, in a file that other stagers may have read too
     era: int = 0  # in which its `seen` samples were used or held out
     chance: float = 1.0  # that each of its samples had of getting here
     weight: float = 1.0  # in the drop policy
@@ -55,7 +54,6 @@ class StoredBlock:
     # For one from a file or another stager, as in Label. A stager's own have 0 for both.
     worth: float = 0.0
     load: float = 0.0
-    giver: int = 0  # of a copy: the stager that had the original, if that is known
     is_bequeathed: bool = False  # the original, from a stager that has ended
     deaths: tuple[Death, ...] = ()
     refusals: tuple[Death, ...] = ()  # of its untainted samples, each under a number: see non_finite.py

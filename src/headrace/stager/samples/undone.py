@@ -9,14 +9,12 @@ They are as much the run's past as the reservoir is: a close saves both, and the
 uses back. So one that the new training will not have is only *set aside*, and is served no more.
 So is a replay that three trainers have died with, until the next retrain or job.
 
-A copy from another stager is let go if that one is still there, since it has the original. Otherwise it has
-no known original, and nor has a sample from an earlier job, so each stager that holds it serves it. It
-therefore does not come as fresh, as the others do, and its uses are a set in the ledger: one more changes
-nothing.
+A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
+original, so each stager that holds it serves it. It therefore does not come as fresh, as the others do, and
+its uses are a set in the ledger: one more changes nothing.
 """
 
 from array import array
-from collections.abc import Container
 from itertools import chain, islice
 from random import Random
 from typing import Any
@@ -73,7 +71,6 @@ class UndoneSamples:
         self._ranges: dict[StoredBlock, Ranges] = {}  # the last few are being drawn from
         self._may_end_in_gaps = False
         self._aside: dict[StoredBlock, Ranges] = {}
-        self.stagers: Container[int] = ()  # the run's
         self.held_back_kinds: set[str] = set()  # their samples are set aside until `release`
         # The blocks of both. Its capacity is the room that they share with the reservoir.
         self.pool = UndonePool(reservoir.capacity)
@@ -113,9 +110,9 @@ class UndoneSamples:
         is_undone = block in reservoir and block.used_in in self._undone
         if not (is_undone or block in self.pool):
             return
-        held = (self.let_go(block) if block in self.pool else []) + (self._sort(block) if is_undone else [])
         if is_undone and block.is_copy:  # the others are to be asked again
             reservoir.stratum(block.era).stands_for = 0.0
+        held = (self.let_go(block) if block in self.pool else []) + (self._sort(block) if is_undone else [])
         block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
         self.put(block, held)
 
@@ -173,7 +170,6 @@ class UndoneSamples:
         block.seen, undone = self._split(block, block.seen)
         if block.seen:
             self._reservoir.add(block)
-        block.is_carried |= bool(undone) and block.is_copy and block.giver not in self.stagers
         return [] if block.is_copy else undone
 
     def put(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool = False) -> None:
