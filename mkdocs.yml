@@ -51,7 +51,6 @@ nav:
       - The ledger: ledger.md
       - The guarantees in full: reference/guarantees.md
       - Limits: reference/limits.md
-      - Known issues: known-issues.md
       - Changelog: CHANGELOG.md
   - Internals:
       - Architecture: architecture.md
@@ -104,6 +103,7 @@ plugins:
 
 markdown_extensions:
   - tables
+  - md_in_html
   - mdx_truly_sane_lists  # lists nest by two spaces, as on GitHub
   - pymdownx.highlight
   - pymdownx.superfences:

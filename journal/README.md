@@ -17,7 +17,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**The open bugs** are in [the README](../README.md#known-issues), if they lose something or give a wrong answer, and otherwise in [the known issues](../docs/known-issues.md).
+**The open bugs** are in [the README](../README.md#known-issues).
 
 **What the cures for the known losses left, or cost:**
 

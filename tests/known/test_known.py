@@ -6,7 +6,7 @@ races, so a miss is reported and fails nothing. But a script that crashes every 
 fails. `make known` runs them.
 
 When you fix a bug, give it a test beside its part, and remove its scripts, its line in bugs.toml and its row
-in the README or docs/known-issues.md.
+in the README.
 """
 
 import os

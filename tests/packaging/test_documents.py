@@ -88,8 +88,6 @@ def test_the_reference_has_every_public_name():
 
 def test_the_known_issues_are_the_bugs_that_have_scripts():
     scripts = tomllib.loads(((known := ROOT / "tests/known") / "bugs.toml").read_text())
-    text = (
-        PAGES[ROOT / "README.md"].partition("\n## Known issues\n")[2] + PAGES[ROOT / "docs/known-issues.md"]
-    )
-    assert sorted(re.findall(r"(?m)^\| (N?\d+) \| .*[^†‡] \|$", text)) == sorted(scripts)
+    text = PAGES[ROOT / "README.md"].partition("\n## Known issues\n")[2]
+    assert sorted(re.findall(r"(?m)^\| ([NK]?\d+) \| .*[^†‡] \|$", text)) == sorted(scripts)
     assert {known / script for each in scripts.values() for script in each} == set(known.glob("*/[a-z]*.py"))
