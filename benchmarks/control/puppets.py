@@ -79,9 +79,9 @@ class StagerPuppet(Receiver):
             seen=9000,
             fill=0.3,
             capacity=BUFFER_BYTES,
-            stock=0.3 * BUFFER_BYTES,
+            stock=0.3 * BUFFER_BYTES / SAMPLE_BYTES,
             grain=1e-4,
-            intake=BATCH * SAMPLE_BYTES / 2 / round_s,
+            intake=BATCH / 2 / round_s,
             demand_weight=1.0,
         )
         address = host.listen("127.0.0.1:0", self, limit=MAX_PEER_LINKS)
@@ -286,6 +286,7 @@ class FeederPuppet:
             durable=rows.durable,
             event_batches=rows.batches_to_send(now),
             demand=burst / STEP_S,
+            sample_demand=burst / STEP_S / SAMPLE_BYTES,
             step_s=STEP_S,
             open_ranks=RANKS_A_NODE,
             drained=False,

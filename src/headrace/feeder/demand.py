@@ -1,5 +1,5 @@
-"""Measures a rank's demand: how fast it offers bytes. Output comes in bursts, so that is measured by the
-step.
+"""Measures a rank's demand: how fast it offers an *amount*, of samples or of bytes. Output comes in bursts, so
+that is measured by the step. node_demand.py adds up a node's.
 
 A rare kind is measured by its own period. Otherwise a dump at every thirtieth step would make the demand,
 and so the keep rate, swing in time with it, and the dump would always meet the rate at its highest.
@@ -22,7 +22,7 @@ Kind = tuple[str, float]  # its name, and its weight in the policy
 
 
 class Rhythm:
-    """The usual time between bursts and each kind's usual bytes in one, once a second burst has begun."""
+    """The usual time between bursts and each kind's usual amount in one, once a second burst has begun."""
 
     def __init__(self) -> None:
         self.period_s = 0.0
@@ -54,7 +54,7 @@ class Bursts(Rhythm):
         super().__init__()
         self._lulls_s: deque[float] = deque(maxlen=4)
         self._lull_s, self._gap_s = 0.0, float("inf")
-        self._nbytes = self._elapsed_s = 0.0  # since this burst began
+        self._amount = self._elapsed_s = 0.0  # since this burst began
 
     def recur(self, now: float) -> bool:
         """One lull may have been a pause."""
@@ -62,17 +62,17 @@ class Bursts(Rhythm):
             return False
         return sorted(self._lulls_s)[-2] >= LULL_SHARE * self.period_s and self.lateness(now) == 1
 
-    def note_step(self, at: float, gap_s: float, nbytes: float) -> None:
-        """A step begins, so long after one that had these bytes."""
-        self._nbytes, self._elapsed_s = self._nbytes + nbytes, self._elapsed_s + gap_s
+    def note_step(self, at: float, gap_s: float, amount: float) -> None:
+        """A step begins, so long after one that had this amount."""
+        self._amount, self._elapsed_s = self._amount + amount, self._elapsed_s + gap_s
         is_long, self._gap_s = gap_s > max(LULL_S, LULL_GAPS * self._gap_s), gap_s
-        if is_long or nbytes / gap_s < LULL_RATE * self._nbytes / self._elapsed_s:
+        if is_long or amount / gap_s < LULL_RATE * self._amount / self._elapsed_s:
             self._lull_s += gap_s
             return
         if self._lull_s > LULL_S:
             self._lulls_s.append(self._lull_s)
             self.begin(at)
-            self.present, self._nbytes, self._elapsed_s = defaultdict(float), nbytes, gap_s
+            self.present, self._amount, self._elapsed_s = defaultdict(float), amount, gap_s
         self._lull_s = 0.0
 
 
@@ -84,34 +84,43 @@ class Demand:
         self._put_at, self._steps_seen = 0.0, 0
         self._own: defaultdict[Kind, Rhythm] = defaultdict(Rhythm)
 
-    def note(self, incarnation: int, step: int, put_at: float, nbytes: int, kind: Kind) -> None:
+    def note(self, incarnation: int, step: int, put_at: float, amount: float, kind: Kind) -> None:
         if (incarnation, step) != self._step:
             self._step = (incarnation, step)
             if (gap_s := put_at - self._steps.began_at) > 0:
                 steps = self._steps  # a kind that the step before lacked is left to its own rhythm
-                steady = sum(nbytes for kind, nbytes in steps.present.items() if steps.previous.get(kind))
+                steady = sum(amount for kind, amount in steps.present.items() if steps.previous.get(kind))
                 self._bursts.note_step(put_at, gap_s, steady)
             self._steps.begin(put_at)
             self._rhythm = self._bursts if self._bursts.recur(put_at) else self._steps
             self._steps_seen += 1
         self._put_at = put_at
-        if nbytes:
+        if amount:
             if not self._steps.present[kind]:  # a kind's puts in one step are one burst
                 self._own[kind].begin(put_at)
-            self._own[kind].present[kind] += nbytes
-            self._steps.present[kind] += nbytes
-            self._bursts.present[kind] += nbytes
+            self._own[kind].present[kind] += amount
+            self._steps.present[kind] += amount
+            self._bursts.present[kind] += amount
+
+    def lateness(self, now: float) -> float:
+        return self._rhythm.lateness(now) if self.step_s else 1.0
+
+    def skip_to(self, now: float) -> None:
+        """Leaves out the time by which a step that begins now is later than usual."""
+        skipped_s = max(0.0, now - self._steps.began_at - self.step_s)
+        for rhythm in self._steps, self._bursts, *self._own.values():
+            rhythm.began_at += skipped_s
 
     @property
     def step_s(self) -> float:
         return self._rhythm.period_s
 
     @property
-    def step_bytes(self) -> float:
+    def step_amount(self) -> float:
         return sum((self._rhythm.usual or self._steps.present).values())
 
     def flows(self, now: float, keep_rate: float, latest: bool = False) -> list[tuple[float, float]]:
-        """For each kind, its period and the bytes a second kept of it for each unit of keep rate.
+        """For each kind, its period and the amount a second kept of it for each unit of keep rate.
 
         With `latest`, all but the rare kinds go by the latest step alone. That is never the first step,
         which often has far more than the others.
@@ -120,11 +129,11 @@ class Demand:
         complete = now - self._put_at > SETTLED_S or self._steps_seen == 2
         newest = steps.present if complete and steps is self._steps else steps.previous
         most = 1 / keep_rate if keep_rate > 0 else float("inf")
-        for kind, nbytes in steps.usual.items():
+        for kind, amount in steps.usual.items():
             period_s, own = steps.period_s, self._own[kind]
             if own.period_s > max(RARE_S, RARE_STEPS * period_s):
-                period_s, nbytes = own.period_s, own.usual[kind] * own.lateness(steps.began_at) ** -FADING
+                period_s, amount = own.period_s, own.usual[kind] * own.lateness(steps.began_at) ** -FADING
             elif latest:
-                nbytes = newest.get(kind, 0.0)
-            flows.append((period_s, nbytes * min(kind[1], most) / period_s / steps.lateness(now)))
+                amount = newest.get(kind, 0.0)
+            flows.append((period_s, amount * min(kind[1], most) / period_s / steps.lateness(now)))
         return flows

@@ -8,7 +8,6 @@ import logging
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import inf
-from statistics import median
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +21,7 @@ from headrace.core.settings.memory_budget import borrowing_bytes, share_bytes, s
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog, reach
+from headrace.feeder.node_demand import NodeDemand, RankDemand
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.spanning import Spanning
@@ -71,6 +71,7 @@ class Feeder:
         self._counts_in: list[tuple[int, Callable[[], None]]] = []  # event batches, and whom to tell of each
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog(host.now)
+        self._demand = NodeDemand()
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.spanning = Spanning(host, config, self._event_buffer, self._backlog, self.wake)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
@@ -245,6 +246,7 @@ class Feeder:
         source = RingSource(
             reader, self._event_buffer, self._backlog, self._config, self._host.now, self.clock, self.spanning
         )
+        source.demand = RankDemand(self._demand)
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)
@@ -380,12 +382,11 @@ class Feeder:
         for source in [source for source in self._sources if source.done]:
             self._sources.pop(source)()
         running = [source for source in self._sources if not source.ended]
-        periods = [source.demand.step_s for source in running if source.demand.step_s]
         stopped = news is not None and news.phase != Phase.RUNNING
         unread = not self._event_buffer.signed_off and any(source.reader.unread for source in running)
-        keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
-        flows = [flow for source in running for flow in source.demand.flows(now, keep_rate)]
-        demand = float(sum(rate for _, rate in flows))
+        keep_rate = news.keep_rate if news else 1.0
+        flows = self._demand.flows(now, keep_rate)
+        demand, step_s = float(sum(rate for _, rate in flows.nbytes)), flows.step_s
         self._sender.step_bytes = demand * keep_rate * step_s
         is_sent, overdue_at = self._sender.drained and self.spanning.is_drained, now - max(OVERDUE_S, step_s)
         return FeederReport(
@@ -400,14 +401,11 @@ class Feeder:
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),
-            cycle_s=cycle_s(flows),
+            cycle_s=max(cycle_s(flows.nbytes), cycle_s(flows.samples)),
             overdue_bytes=self._backlog.bytes_put_before(overdue_at)
             + self.spanning.bytes_due_before(overdue_at),
-            latest_demand=float(
-                sum(
-                    rate for source in running for _, rate in source.demand.flows(now, keep_rate, latest=True)
-                )
-            ),
+            sample_demand=float(sum(rate for _, rate in flows.samples)),
+            latest_demand=flows.latest_samples,
             resumes=self._resumes,
             foreign_ranks=self.foreign_ranks,
             has_filed_all=self.has_filed_all,

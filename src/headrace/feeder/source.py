@@ -36,8 +36,8 @@ from headrace.core.stored.records import (
     Unrecorded,
 )
 from headrace.feeder.backlog import Backlog
-from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
+from headrace.feeder.node_demand import NodeDemand, RankDemand
 from headrace.feeder.spanning import Spanning
 from headrace.feeder.weights import PutWeights, WeightedOrder
 from headrace.feeder.windows import WholeCopy, Windows
@@ -81,7 +81,7 @@ class RingSource:
         self._spanning, self._member = spanning, config.simulation.member_of(reader.rank)
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops, self._seed = config.drops, config.run.seed
-        self.demand = Demand()
+        self.demand = RankDemand(NodeDemand())  # until its feeder seats it
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.on_closed: Callable[[RankClosed], None] = lambda _: None
@@ -167,6 +167,7 @@ class RingSource:
             self._open(self._incarnation)  # an inherited ring: the keeper should hear who has the rank now
         if ending or self.hung_up:
             self.ended = True
+            self.demand.close()
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
             how = reader.ending_once_gone
@@ -394,7 +395,7 @@ class RingSource:
         self._note_start(put.incarnation)
         self._note_beginning(put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
-        copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
+        copied, share = entry.kept, reader.own_share(place, entry, [slot for slot, _ in chunks], weight)
         cells = particle_bytes = 0  # of its box, if the kind has a domain
         weights = None
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
@@ -409,16 +410,18 @@ class RingSource:
                 weights = self._read_weights(entry, put, recipe, chunks[0][1])
                 chunks = chunks if weights else []  # and then its samples are corrupt
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        demand = entry.nbytes
+        demand, samples, step = entry.nbytes, float(put.count), (put.incarnation, put.step)
         if recipe and recipe.cut.domain:  # its box's share, whoever has the anchors
+            samples = recipe.cut.domain_tiles * cells / math.prod(recipe.cut.domain)
             demand = -(-recipe.cut_bytes(recipe.cut.domain_tiles, 0) * cells // math.prod(recipe.cut.domain))
             demand += particle_bytes * (1 + recipe.cut.later_steps)
         for number, count in enumerate(weights.counts[1:] if weights else (), 1):
             demand -= (heavy := entry.nbytes * count // put.count)
-            self.demand.note(put.incarnation, put.step, entry.put_at, heavy, (kind, weight * (1 << number)))
-        self.demand.note(put.incarnation, put.step, entry.put_at, max(0, demand), (kind, weight))
+            samples -= count
+            self.demand.note(step, entry.put_at, count, heavy, (kind, weight * (1 << number)))
+        self.demand.note(step, entry.put_at, max(0, samples), max(0, demand), (kind, weight))
         stored = dict(chunks)
-        if share is None or share < entry.keep_share:  # another run wanted more
+        if share is None or share < entry.keep_share:  # another run wanted more, or the rank knew no rate
             entry, chunks = own_part(
                 entry, chunks, share, partial(self._kept_at, put, recipe, entry, chunks, weights)
             )

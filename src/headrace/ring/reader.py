@@ -188,15 +188,17 @@ class RingReader:
         entry = self._ring.load(*place)
         return entry if entry is not None and _sensible(entry) else None
 
-    def own_share(self, place: Place, chunk_slots: list[int], weight: float) -> float | None:
+    def own_share(self, place: Place, put: PutEntry, chunk_slots: list[int], weight: float) -> float | None:
         """The most of this put that this run wants, or None if it had stopped. Ask before `claim_count`.
 
-        The rank copied for the run that wants most. The answer is stored, so that an heir drops the same.
+        The rank copied for the run that wants most, or all if it had yet to hear of a keep rate. The answer
+        is stored, so that an heir drops the same.
         """
         for chunk_slot in chunk_slots if self._has_stale_marks(place) else ():
             self._marks.set(chunk_slot, ring.SENT, 0)
             self._marks.set(chunk_slot, ring.SENDER, 0)
-        if self.sharing and self.sharing.is_shared and not self._was_read(place):
+        is_shared = self.sharing is not None and self.sharing.is_shared
+        if (is_shared or (put.keep_share == 1 and not self.stopped)) and not self._was_read(place):
             wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
             self._store_share(place, STOPPED_SHARE if self.stopped else wanted)
         return parts / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None

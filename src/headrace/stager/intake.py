@@ -54,7 +54,7 @@ class Pauses:
 
 
 class IntakeMeter:
-    """Measures how many bytes of fresh samples a second this stager's trainers can use.
+    """Measures how many fresh samples a second this stager's trainers can use.
 
     Only time in which they had enough to train on counts, so a slow simulation does not pass for slow
     training. A pause counts as one slow batch, unless it is their habit. The rate is unknown again when the
@@ -64,8 +64,8 @@ class IntakeMeter:
 
     def __init__(self) -> None:
         self._trainers = 0
-        self._used_bytes = self._used_at = self._measured_at = 0.0
-        self._bytes = self._seconds = self._batches = 0.0  # sums that fade
+        self._used = self._used_at = self._measured_at = 0.0
+        self._samples = self._seconds = self._batches = 0.0  # sums that fade
         self._supplied_for = 0  # batches used since the buffer was last short of one
         self._quick_for = 0
         self.pauses = Pauses()
@@ -76,10 +76,10 @@ class IntakeMeter:
     def rate(self) -> float:
         """0 while it is unknown."""
         known = self._batches >= LEAST_BATCHES and self._seconds >= LEAST_S
-        return (1 - self.pauses.share) * self._bytes / self._seconds if known else 0.0
+        return (1 - self.pauses.share) * self._samples / self._seconds if known else 0.0
 
-    def tick(self, now: float, trainers: int, used_bytes: float, waiting_bytes: float) -> None:
-        """`used_bytes` is a running total. Whatever was used between two ticks counts as one batch."""
+    def tick(self, now: float, trainers: int, used: float, waiting: float) -> None:
+        """`used` is a running total. Whatever was used between two ticks counts as one batch."""
         longest_s = 2 * self.pauses.usual_s
         # In a long pause they count as gone.
         if trainers != self._trainers and (trainers or now - self._used_at > longest_s):
@@ -89,13 +89,13 @@ class IntakeMeter:
         self._usual_gap_s = gap_s if self._batches else self._usual_gap_s
         if now - self._measured_at > longest_s + max(FORGET_S, FORGET_BATCHES * gap_s):
             self._forget()
-        is_short = waiting_bytes <= (self._bytes / self._batches if self._batches else 0.0)
+        is_short = waiting <= (self._samples / self._batches if self._batches else 0.0)
         if not (is_short and trainers):  # a stager hands its samples on while they count as gone
             self._waited_s += now - self._ticked_at
         self._ticked_at = now
         if is_short:
             self._supplied_for = 0
-        if used_bytes == self._used_bytes:
+        if used == self._used:
             return
         waited_s, self._waited_s = self._waited_s, 0.0
         self.pauses.note_batch(now, waited_s - LONGEST_GAP * self._usual_gap_s)
@@ -107,12 +107,12 @@ class IntakeMeter:
         if self._supplied_for >= 2:
             took_s = min(now - self._used_at, LONGEST_GAP * gap_s)
             kept = exp(-min(took_s / MEMORY_S, 1 / MEMORY_BATCHES))
-            self._bytes = kept * self._bytes + used_bytes - self._used_bytes
+            self._samples = kept * self._samples + used - self._used
             self._seconds = kept * self._seconds + took_s
             self._batches, self._measured_at = kept * self._batches + 1, now
         self._supplied_for += 1
-        self._used_bytes, self._used_at = used_bytes, now
+        self._used, self._used_at = used, now
 
     def _forget(self) -> None:
-        self._bytes = self._seconds = self._batches = 0.0
+        self._samples = self._seconds = self._batches = 0.0
         self._supplied_for = self._quick_for = 0

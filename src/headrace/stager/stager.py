@@ -256,8 +256,8 @@ class Stager(Receiver):
             self._shuffler.tick(
                 idle=view.is_leaving or not self.trainers.active(), pause_s=self._intake.pauses.usual_s
             )
-        waiting_bytes = self.trainers.server.waiting_bytes(active := self.trainers.active())
-        self._intake.tick(view.clock(), len(active), buffer.used_bytes, waiting_bytes)
+        waiting = self.trainers.server.waiting(active := self.trainers.active())
+        self._intake.tick(view.clock(), len(active), buffer.fresh_used, waiting)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
         self._sampler.glance(
@@ -404,7 +404,7 @@ class Stager(Receiver):
                 fill=self._peak_fill + self._overflow,
                 payload=buffer.payload,
                 capacity=buffer.capacity,
-                stock=self._shuffler.stock_bytes,
+                stock=self._shuffler.stock,
                 arrears_share=buffer.arrears_share,
                 grain=buffer.grain,
                 intake=self._intake.rate,

@@ -66,7 +66,8 @@ class FeederReport(Struct, array_like=True, gc=False):
     sockets: Int31 = 0
     cycle_s: Amount = 0.0  # see the function of that name
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
-    latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
+    sample_demand: Amount = 0.0  # as `demand`, in samples
+    latest_demand: Amount = 0.0  # as that, if each rank's latest step were the rule
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
     has_filed_all: bool = False  # its signing off is in the ledger, and it only relays
@@ -79,7 +80,7 @@ class FeederReports(Message):
     reports: list[FeederReport]
 
 
-NEGLIGIBLE = 0.2  # of all bytes: sources so light may be slower still
+NEGLIGIBLE = 0.2  # of the whole flow: sources so light may be slower still
 
 
 def cycle_s(flows: list[tuple[float, float]]) -> float:
@@ -89,7 +90,7 @@ def cycle_s(flows: list[tuple[float, float]]) -> float:
     The keep rate must look back that far. If it recovered between two bursts of a slow and heavy source, that
     source would always meet it at its highest.
 
-    `flows` has pairs of a period and bytes a second. The answer is 0 if nothing flows.
+    `flows` has pairs of a period and an amount a second. The answer is 0 if nothing flows.
     """
     spare = NEGLIGIBLE * sum(rate for _, rate in flows)
     for period_s, rate in sorted(flows, reverse=True):

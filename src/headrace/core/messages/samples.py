@@ -27,7 +27,7 @@ def demand_weight(speed: float, free: float) -> float:
 class Stocking(Struct, array_like=True, frozen=True):
     """How many unseen samples a group's stagers should hold, in seconds of their training. 0 is no limit."""
 
-    intakes: dict[int, Amount] = {}  # by stager with trainers: the bytes of fresh samples they use a second
+    intakes: dict[int, Amount] = {}  # by stager with trainers: the fresh samples that they use a second
     level_s: Amount = 0.0  # what each would hold if the stock were even: see keeper/flow/balance.py
     # See keeper/flow/horizon.py for the rest.
     overdue_s: Amount = 0.0  # samples that are older are drawn first

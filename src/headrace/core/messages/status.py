@@ -150,7 +150,7 @@ class SampleStatus(Struct, array_like=True, gc=False):
     fill: float = 0.0  # of the unseen buffer, at its fullest since the last heartbeat; over 1 on overflow
     payload: Amount = 1.0  # how much of that fill is the samples' own bytes
     capacity: Amount = 0.0  # the bytes of a fill of 1, since nodes may differ in memory
-    stock: Amount = 0.0  # bytes of unseen samples that can be served
+    stock: Amount = 0.0  # unseen samples that can be served: see Shuffler.stock
     grain: Amount = 0.0  # see ReplayBuffer.grain
     intake: Amount = 0.0  # see stager/intake.py
     demand_weight: float = 0.0

@@ -2,7 +2,7 @@
 
 The leader is the root of the feeders' relay tree (`core/transfer/relay.py`). Their reports and event batches
 come up it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers'
-memory allows (`Throttle`), and what training could use within a few steps (horizon.py).
+memory allows (`Throttle`), in bytes; and what training could use within a few steps (horizon.py), in samples.
 """
 
 import logging
@@ -283,7 +283,8 @@ class Admission:
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
             capacity = sum(status.samples.payload * status.samples.capacity for status in fed)
-            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
+            sample_flows = [(report.cycle_s, report.sample_demand) for report in reports]
+            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows), cycle_s(sample_flows))
             self.throttle.update(
                 self._clock(),
                 used_bytes=log_state.counts.get("used_bytes", 0),
@@ -303,7 +304,7 @@ class Admission:
                     Flows(
                         intake=sum(self.stocks.intakes.values()) + sum(s.samples.intake for s in away),
                         stock=sum(status.samples.stock for status in fed),
-                        demand=demand,
+                        demand=(1 - held_out) * sum(rate for _, rate in sample_flows),
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,

@@ -52,7 +52,7 @@ LONGEST_S = 1e6  # of a step or a batch, whatever is reported
 
 
 class Flows(NamedTuple):
-    """Bytes, and bytes a second, over the whole run."""
+    """Samples, and samples a second, over the whole run."""
 
     intake: float  # what the trainers can use; 0 if unknown
     stock: float  # unseen
@@ -108,7 +108,7 @@ class Horizon:
         self._trainers, self._joined_at = 0, now
         self._patience, self._updated_at = Patience(doubted_load), now
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
-        self._reserve = float("inf")  # in bytes, at the last intake that was known
+        self._reserve = float("inf")  # in samples, at the last intake that was known
         self._excessive_at = float("-inf")
         self._above_s = 0.0  # for which the demand has been above the intake, with or without a backlog
         self._steps_s: deque[float] = deque(maxlen=512)  # the readings since the load grew heavy
@@ -226,7 +226,7 @@ class Horizon:
         elif is_heavy or self.rate < 1:
             if self.rate >= 1:
                 log.info(
-                    "Overload: %.3g bytes/s are offered, and training uses %.3g", flows.demand, flows.intake
+                    "Overload: %.3g samples/s are offered, and training uses %.3g", flows.demand, flows.intake
                 )
             # Arrears are no reason to shed a load that training could keep up with.
             left = 1 - flows.arrears_share if flows.demand > flows.intake else 1.0

@@ -172,7 +172,7 @@ class LogState(Struct):
     phase: Phase = Phase.RUNNING  # as entered; the commit pointer has it once it is durable
     keep_rate: float = 1.0
     doubted_load: float = (
-        0.0  # in bytes a second, if its backlog may yet be thinned: see keeper/flow/horizon.py
+        0.0  # in samples a second, if its backlog may yet be thinned: see keeper/flow/horizon.py
     )
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day

@@ -21,6 +21,7 @@ from headrace.stager.samples.non_finite import Strikes
 from headrace.stager.samples.replay_mix import ReplayMix
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
+from headrace.stager.samples.shapes import Gathering
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.samples.unseen_buffer import UnseenBuffer
 from headrace.stager.samples.unseen_queue import MIX
@@ -36,7 +37,8 @@ class ReplayBuffer(UnseenBuffer):
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
         self.strikes = Strikes()
         self.used = 0  # fresh samples, ever
-        self.used_bytes = 0.0  # and their bytes. Of a shortlist's, which are fresh by fits, their due share.
+        self.fresh_used = 0.0  # for the intake. Of a shortlist's, which are fresh by fits, their due share.
+        self.gathering = Gathering(self.shapes)
 
     @property
     def nbytes(self) -> int:
@@ -140,7 +142,7 @@ class ReplayBuffer(UnseenBuffer):
                 block.stands_for += count / draw.chance
         for draw in draws:
             share = 1 - self._config.training.replay_share if draw.passed_over else draw.fresh
-            self.used_bytes += share * draw.block.bytes_of(draw.hi - draw.lo)
+            self.fresh_used += share * (draw.hi - draw.lo)
         self._shrink_reservoir()
 
     def forget(self, steps: ForgottenSteps) -> None:

@@ -231,8 +231,8 @@ def rounded(random: Random, number: float) -> int:
     return int(number + random.random() if number % 1 else number)
 
 
-def threshold_for(nbytes: float, sizes: NDArray[np.float64], bounds: NDArray[np.float64]) -> float:
-    """The threshold that is expected to leave `nbytes` of blocks whose priorities are uniform below `bounds`.
+def threshold_for(amount: float, sizes: NDArray[np.float64], bounds: NDArray[np.float64]) -> float:
+    """The threshold that is expected to leave `amount` of blocks whose priorities are uniform below `bounds`.
 
     It does not look at the priorities. Dropping the worst until the rest fit would count against large
     blocks, which are the likeliest to be the one that does not fit.
@@ -241,4 +241,4 @@ def threshold_for(nbytes: float, sizes: NDArray[np.float64], bounds: NDArray[np.
     sizes, bounds = sizes[order], bounds[order]
     # With the threshold at each bound in turn: blocks up to that one stay, and each later one may.
     later = np.cumsum((sizes / bounds)[::-1])[::-1] - sizes / bounds
-    return float(np.interp(nbytes, np.append(0, sizes.cumsum() + bounds * later), np.append(0, bounds)))
+    return float(np.interp(amount, np.append(0, sizes.cumsum() + bounds * later), np.append(0, bounds)))

@@ -114,8 +114,13 @@ class BatchServer:
             if any(draw.fresh and draw.block.born < view.host.now() - max_age_s for draw in batch.draws)
         }
 
+    def waiting(self, sessions: Iterable[TrainerSession]) -> float:
+        """For `IntakeMeter`: the samples that wait, beyond those that must for batches to be whole."""
+        buffer = self._buffer
+        return self.waiting_bytes(sessions) / buffer.sample_bytes - buffer.gathering.count()
+
     def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
-        """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""
+        """Trainers that a shortlist keeps busy show their pace, whatever the stock."""
         is_busy = self.batcher.shortlist.choices_s and all(each.supply.batches for each in sessions)
         return math.inf if is_busy else 0.0 if self._awaits_a_shape else self._buffer.ready_bytes
 
@@ -138,7 +143,7 @@ class BatchServer:
         assert self._view.assignment is not None
         stocking, buffer = self._view.assignment.samples.stocking, self._buffer
         intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
-        if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
+        if stocking.level_s and buffer.ready < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
         return buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S
 
@@ -183,6 +188,7 @@ class BatchServer:
         if not draws:
             return
         self._allowance.charge(draws)
+        buffer.gathering.note_batch(wanted, count_of([draw for draw in draws if draw.fresh]))
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)

@@ -11,6 +11,9 @@ from headrace.stager.samples.blocks import StoredBlock
 
 Shape = tuple[str, bytes]
 
+MOST_GATHERED_BATCHES = 256  # shapes that never come again would wait for ever, and their batches stay short
+MEMORY_BATCHES = 16
+
 
 class ShapeIndex:
     def __init__(self) -> None:
@@ -51,3 +54,26 @@ class ShapeIndex:
         """Each shape in its turn, with the schemas of the largest batch that it could be in."""
         fullest = dict(shape for shape, _ in reversed(self.samples.most_common()))
         return ((shape, fullest | dict([shape])) for shape in list(self.samples))
+
+
+class Gathering:
+    """How many unseen samples must wait before batches can be whole: a batch's worth for each further shape.
+
+    Those are no backlog. If they counted as one, short batches would pass for the trainers' pace, and the
+    stock would be cut to that pace, which makes batches shorter still.
+    """
+
+    def __init__(self, unseen: ShapeIndex) -> None:
+        self._unseen = unseen
+        self._places = self._fresh = (
+            0.0  # of a batch: its room for fresh samples, and how many it usually has
+        )
+
+    def note_batch(self, places: int, fresh: int) -> None:
+        if fresh:
+            self._places, self._fresh = places, self._fresh + (fresh - self._fresh) / MEMORY_BATCHES
+
+    def count(self) -> float:
+        shapes = self._unseen.samples
+        further = len(shapes) - len(dict(shapes.keys()))
+        return min(further * self._places, MOST_GATHERED_BATCHES * self._fresh)

@@ -35,6 +35,7 @@ from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.gate import Gate
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.transit import Transit
+from headrace.stager.samples.unseen_buffer import in_samples
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -240,16 +241,26 @@ class Shuffler:
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
         self._retry_due = self._work_due = False
+        self._is_idle = True  # as in `tick`
         self._stocked_at = 0.0  # when a block was last added to the buffer
         self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
         self._was_overloaded = False  # or its load in doubt, when the run was last seen running
         self._ended_overloaded = False  # the same, when its ranks were last seen stepping
 
     @property
-    def stock_bytes(self) -> float:
-        """What the leader steers and evens out. Under overload the arrears are no part of that."""
-        is_apart = self._was_overloaded and not self._is_draining
-        return self.buffer.ready_bytes - is_apart * self.buffer.arrears_bytes
+    def stock(self) -> float:
+        """The samples that the leader steers and evens out.
+
+        Until the drain, that leaves out what gathers for whole batches, and under overload the arrears.
+        """
+        buffer = self.buffer
+        if self._is_draining or self._is_idle:
+            return buffer.ready - self._are_arrears_apart * buffer.arrears
+        return max(0.0, buffer.ready - self._are_arrears_apart * buffer.arrears - buffer.gathering.count())
+
+    @property
+    def _are_arrears_apart(self) -> bool:
+        return self._was_overloaded and not self._is_draining
 
     @property
     def passing_samples(self) -> int:
@@ -273,8 +284,8 @@ class Shuffler:
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
         free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
-        if level_bytes := self._bytes_for(self._stocking.level_s):
-            lacking = max(0.0, level_bytes - self.stock_bytes)
+        if level := self._samples_for(self._stocking.level_s):
+            lacking = max(0.0, level - self.stock) * self.buffer.sample_bytes
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
         return math.ceil(free / PARTNERS)
 
@@ -310,7 +321,7 @@ class Shuffler:
     def _stocking(self) -> Stocking:
         return self._view.assignment.samples.stocking if self._view.assignment else Stocking()
 
-    def _bytes_for(self, seconds: float) -> float:
+    def _samples_for(self, seconds: float) -> float:
         """What our trainers use in this time; 0 if that is not known."""
         return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
@@ -383,7 +394,7 @@ class Shuffler:
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
-        view = self._view
+        view, self._is_idle = self._view, idle
         demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
         consumers = self.takers
         for inlet in list(self._inlets.values()):
@@ -414,11 +425,11 @@ class Shuffler:
             self._mind_arrears(pause_s)
         self._reweigh()
         if idle or view.me in view.assignment.samples.laggards:
-            self._hand_over(consumers, keep_bytes=-1)
+            self._hand_over(consumers, keep=-1)
         else:
             self._thin()
-            if level_bytes := self._bytes_for(self._stocking.level_s):
-                self._hand_over(consumers, GIVE_DOWN_TO * level_bytes)
+            if level := self._samples_for(self._stocking.level_s):
+                self._hand_over(consumers, GIVE_DOWN_TO * level)
 
     def close(self) -> bool:
         """The run is over: drop everything. Call it until it says that nothing is left."""
@@ -491,7 +502,7 @@ class Shuffler:
         view = self._view
         self._shuffle()
         if view.is_leaving and view.assignment and not (view.event_buffer.full or self.buffer.is_busy):
-            self._hand_over(self.takers, keep_bytes=-1)
+            self._hand_over(self.takers, keep=-1)
 
     def _reassure_feeders(self) -> None:
         for inlet in list(self._inlets.values()):
@@ -566,8 +577,8 @@ class Shuffler:
         )
         if arrears.is_stalled:
             buffer.set_apart(view.host.now())
-        elif self._ended_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
-            buffer.thin_arrears_to(left)
+        elif self._ended_overloaded and arrears.has_drained_enough and (left := self._samples_for(LEFT_S)):
+            buffer.thin_arrears_to(left, in_samples)
         buffer.arrears_share = arrears.share if buffer.arrears_bytes else 0.0
 
     def _reweigh(self) -> None:
@@ -578,32 +589,29 @@ class Shuffler:
 
     def _thin(self) -> None:
         stocking = self._stocking
-        if not (limit_bytes := self._bytes_for(stocking.limit_s)) or self.buffer.is_busy:
+        if not (limit := self._samples_for(stocking.limit_s)) or self.buffer.is_busy:
             return
         if stocking.backlog_after_s:  # the backlog's steps have had their share
             stagers = sorted(self._view.members)
-            left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
-            self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+            left = self._samples_for(BACKLOG_LEFT * stocking.reserve_s)
+            self.buffer.thin_backlog_to(left, bisect_left(stagers, self._view.me), len(stagers), in_samples)
             if self.buffer.is_busy:
                 return
-        # Where a few samples make the stock, each large one would set off the thinning that drops it.
-        buffer = self.buffer
-        block_bytes = buffer.grain * buffer.capacity - BLOCK_OVERHEAD_BYTES
-        sample_bytes = block_bytes * buffer.blocks / max(1, buffer.ready)
-        if buffer.ready_bytes - buffer.arrears_bytes > max(limit_bytes, FEW * sample_bytes):
+        buffer, gathering = self.buffer, self.buffer.gathering.count()
+        if buffer.ready - buffer.arrears > gathering + max(limit, FEW):
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
-            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+            buffer.thin_to(gathering + self._samples_for(next_step_in_s + stocking.reserve_s), in_samples)
 
-    def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
+    def _hand_over(self, consumers: list[int], keep: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
         view = self._view
-        while self.buffer.ready and self.stock_bytes > keep_bytes:
+        while self.buffer.ready and self.stock > keep:
             outlets = list(map(self._outlet, consumers))
             overflows = view.is_leaving and not any(each.may_take_handover for each in outlets)
             if not (outlets := [x for x in outlets if x.takes_handover or (overflows and x.has_room)]):
                 return
             outlet = view.host.random.choice(outlets)
-            for draw in self.buffer.surrender(with_arrears=self.stock_bytes == self.buffer.ready_bytes):
+            for draw in self.buffer.surrender(with_arrears=not self._are_arrears_apart):
                 stored = draw.block
                 parts = stored.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stored.born

@@ -38,6 +38,15 @@ BLOCKS_A_TURN = 512  # about 15 ms
 SET_APART_A_TURN = 4096  # each turn of that searches all blocks
 
 Chore = Iterator[None]  # it yields after each block
+Size = Callable[[StoredBlock], float]  # of what is unseen of a block, in the unit of a thinning's amount
+
+
+def in_samples(block: StoredBlock) -> float:
+    return block.waiting
+
+
+def in_bytes(block: StoredBlock) -> float:
+    return block.bytes_of(block.waiting)
 
 
 class UnseenBuffer:
@@ -48,6 +57,7 @@ class UnseenBuffer:
         self._shares, self._room = DrawnShares(), Overflows(self._unseen)
         self.queue, self._arrears = (UnseenQueue(random, self._shares, self._take) for _ in range(2))
         self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
+        self.arrears = 0  # of `ready`
         self.arrears_share = 0.0  # of the fresh samples in a batch
         self._weights = ReplayWeights(config.training.replay_share)
         self._sieves = BacklogSieves(config.run.seed, random, self._chance)
@@ -79,6 +89,11 @@ class UnseenBuffer:
     def ready_bytes(self) -> float:
         """The bytes of the samples in `ready`. Unlike `fill`, it leaves out what has been drawn."""
         return max(0.0, self._ready_bytes) if self.ready else 0.0
+
+    @property
+    def sample_bytes(self) -> float:
+        """The mean of those in `ready`, or 1."""
+        return self.ready_bytes / max(1, self.ready) or 1.0
 
     @property
     def arrears_bytes(self) -> float:
@@ -157,24 +172,27 @@ class UnseenBuffer:
                 self.queue.remove(block)
                 self._arrears.add(block)
                 self._arrears_bytes += block.bytes_of(block.waiting)
+                self.arrears += block.waiting
             if until == now:
                 return
             yield from [None] * BLOCKS_A_TURN
 
-    def thin_arrears_to(self, nbytes: float) -> None:
+    def thin_arrears_to(self, amount: float, size: Size = in_bytes) -> None:
         """Leave the same share of each step, to stand for the rest."""
-        self._begin(self._sift(self._arrears, nbytes))
+        self._begin(self._sift(self._arrears, amount, size))
 
-    def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
+    def thin_backlog_to(self, amount: float, place: int = 0, stagers: int = 1, size: Size = in_bytes) -> None:
         """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
-        self._begin(self._sift(filter(self.queue.is_overdue, self.queue), nbytes, place, stagers))
+        self._begin(self._sift(filter(self.queue.is_overdue, self.queue), amount, size, place, stagers))
 
-    def _sift(self, waiting: Iterable[StoredBlock], nbytes: float, place: int = 0, stagers: int = 1) -> Chore:
+    def _sift(
+        self, waiting: Iterable[StoredBlock], amount: float, size: Size, place: int = 0, stagers: int = 1
+    ) -> Chore:
         blocks = sorted((block for block in waiting if not block.is_sifted), key=lambda block: block.born)
-        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) <= nbytes:
+        if (total := sum(map(size, blocks))) <= amount:
             return
         random = self._random.random
-        for block, sieve in self._sieves.for_share(blocks, nbytes / total, place, stagers):
+        for block, sieve in self._sieves.for_share(blocks, amount / total, place, stagers):
             if block not in self._unseen:
                 continue
             chance, kept = sieve.share * self._chance(block), []
@@ -191,16 +209,14 @@ class UnseenBuffer:
                 self._add_unseen(left)
             yield
 
-    def thin_to(self, nbytes: float) -> None:
+    def thin_to(self, amount: float, size: Size = in_bytes) -> None:
         """Drop unseen blocks at random, to about this much beside arrears, sifted and spared ones."""
-        if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
-            return
         blocks = [block for block in self.queue if block.weight != SPARED and not block.is_sifted]
-        sizes = np.array([block.bytes_of(block.waiting) for block in blocks])
-        if sizes.sum() <= nbytes:
+        sizes = np.array([size(block) for block in blocks], float)
+        if sizes.sum() <= amount:
             return
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
-        threshold = threshold_for(nbytes, sizes, bounds)
+        threshold = threshold_for(amount, sizes, bounds)
         self._thresholds.add(threshold)
         self._overflows.add(inf)
         self._begin(self._evict_all([each for each in blocks if each.priority >= threshold], Reason.THINNED))
@@ -315,7 +331,9 @@ class UnseenBuffer:
         self._shares.note_waiting(block.span.put, more)
         self._weights.note_waiting(block.born, more)
         self._ready_bytes += block.bytes_of(more)
-        self._arrears_bytes += block.bytes_of(more) if block.born <= self._stalled_until else 0.0
+        if block.born <= self._stalled_until:
+            self._arrears_bytes += block.bytes_of(more)
+            self.arrears += more
 
     def _empty(self, block: StoredBlock) -> list[Draw]:
         draws = [Draw(block, lo, hi, True, self._chance(block)) for lo, hi in block.unseen]
