@@ -1,5 +1,5 @@
-"""Measures a rank's demand: how fast it offers an *amount*, of samples or of bytes. Output comes in bursts, so
-that is measured by the step. node_demand.py adds up a node's.
+"""Measures a rank's demand: how fast it offers an *amount*, of samples or of bytes. Output comes in bursts,
+so that is measured by the step. node_demand.py adds up a node's.
 
 A rare kind is measured by its own period. Otherwise a dump at every thirtieth step would make the demand,
 and so the keep rate, swing in time with it, and the dump would always meet the rate at its highest.

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
+STALLED_S = 1.0  # without sending, for a run that loses samples as `lagged`
 LOG_LAG_S = 5.0  # between two lines on what a run has lost as `lagged`
 
 
@@ -80,7 +81,7 @@ class Feeder:
         self._steered = False  # the sender has seen the latest assignment
         self._reading = False
         self._blocked_ms = 0.0
-        self._lag_logged_at = -inf
+        self._lagged_at = self._lag_logged_at = -inf
         self._resumes: int | None = None  # as first heard
         self.is_outdated = False  # the run closed and was resumed without it
         self._is_leaving = False  # before the run closes
@@ -127,6 +128,12 @@ class Feeder:
         return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
 
     @property
+    def is_stalled(self) -> bool:
+        """Whether it has lost samples as `lagged` while sending none, and still holds some up."""
+        is_behind = self._backlog.load > 0 or self._event_buffer.full
+        return is_behind and self._lagged_at > self.sent_at + STALLED_S
+
+    @property
     def sent_at(self) -> float:
         return self._backlog.cut_at
 
@@ -162,9 +169,11 @@ class Feeder:
         # Even with no load, since a box may be on loan to other nodes.
         self.spanning.move_out(ring, put_before, copies_bytes - self._backlog.copies_load)
         if is_over and self.spanning.drop(Reason.LAGGED, ring, put_before) + dropped:
+            self._lagged_at = self._host.now()
             self._log_lag(ring, put_before, copies_bytes)
         self._sender.unpin(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
+            self._lagged_at = self._host.now()
             source.pass_over()
 
     def _log_lag(self, reader: RingReader, put_before: float, copies_bytes: float) -> None:

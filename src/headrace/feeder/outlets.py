@@ -303,7 +303,7 @@ class Outlets:
         self._share_out()
         for shared in list(self._rings.values()):
             for feeder, source in shared.sources.items():
-                source.reader.is_heard = feeder.is_heard
+                source.reader.is_heard, source.reader.is_stalled = feeder.is_heard, feeder.is_stalled
             if shared.claims:
                 shared.claims.steer()
             self._empty_if_unused(shared)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from headrace.client.close_detector import CloseDetector
 from headrace.core.native.atomics import require_ordering
@@ -44,6 +44,7 @@ ACCEPT_PAUSE_S = 0.5
 LAST_PUT_S = 1.0  # for a put that was under way when its ring was refused
 SIGNAL_S, UNREAD_S, FOREIGN_S = 0.2, 0.5, 2.0  # between looks for each
 EMPTIED_AT_ONCE_BYTES = 16 << 20
+MOST_LINGERING = 16  # finished rings that are still mapped, between two collections of garbage
 OUTDATED = "The run closed and was resumed without this feeder"
 OUTLASTED = "The run has closed, and this feeder has attached runs to feed"
 
@@ -142,6 +143,7 @@ class FeederService:
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[Line, RingSource] = {}
         self._inodes = WeakKeyDictionary[mmap.mmap, int]()  # of the rings that are still mapped
+        self._lingering = WeakSet[mmap.mmap]()  # those of them that have finished since the last collection
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._unreadable: list[OtherVersion] = []  # until they are counted
         self._complain = ThrottledLog()
@@ -394,10 +396,21 @@ class FeederService:
         reader = self._open(memory)
         if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
             raise ValueError("its rank has hung up once already")
-        source = self.outlets.attach(reader, partial(self._empty, memory, reader))
+        source = self.outlets.attach(reader, partial(self._let_go, memory, reader))
         self._inodes[memory] = inode
         self._forget_note(reader.rank, reader.opened_ns)  # second: a rank that writes later sees it taken
         return source
+
+    def _let_go(self, memory: mmap.mmap, reader: RingReader) -> None:
+        """A ring's addresses and descriptor go with the last view of it, so it cannot simply be closed.
+
+        As a rule that is at once. But runs that share a ring, and puts that wait for targets, make cycles.
+        """
+        self._empty(memory, reader)
+        if len(self._lingering) >= MOST_LINGERING:
+            self._lingering.clear()
+            self._host.after(0, gc.collect)
+        self._lingering.add(memory)
 
     def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:
         """Give a finished ring's memory back, since the rank may keep its mapping for long.

@@ -89,7 +89,7 @@ class RingSource:
         self._worked_ms = LIMIT_US / 1e3  # likewise, in processor time, which matters only beyond that
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
-        self._windows = Windows(backlog, config, Holdout(config), self._gather)
+        self._windows = Windows(backlog, config, Holdout(config), partial(_gather, spanning))
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
@@ -303,10 +303,6 @@ class RingSource:
         if self._spanning:
             self._spanning.skip(self.reader, tally)
 
-    def _gather(self, first: WholeCopy) -> None:
-        assert self._spanning
-        self._spanning.gather(first)
-
     def _write_tally(self, tally: TallyEntry, serial: int) -> None:
         self._skip(tally)
         if (serial, tally.samples) == self._tallied:
@@ -421,14 +417,15 @@ class RingSource:
             self.demand.note(step, entry.put_at, count, heavy, (kind, weight * (1 << number)))
         self.demand.note(step, entry.put_at, max(0, samples), max(0, demand), (kind, weight))
         stored = dict(chunks)
+        kept_at, lagged_to = partial(self._kept_at, put, recipe, entry, chunks, weights), 0
         if share is None or share < entry.keep_share:  # another run wanted more, or the rank knew no rate
-            entry, chunks = own_part(
-                entry, chunks, share, partial(self._kept_at, put, recipe, entry, chunks, weights)
-            )
+            entry, chunks = own_part(entry, chunks, share, kept_at)
+        elif share > entry.keep_share and reader.was_stalled(place):  # so the rank did not copy for this run
+            lagged_to = kept_at(share)
         asked = (
             entry.wanted / put.count if recipe and recipe.cut.max_weight and put.count else entry.keep_share
         )
-        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked)
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked, lagged_to)
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
 
@@ -502,7 +499,13 @@ class RingSource:
         )
 
     def _write_offer(
-        self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry], asked: float
+        self,
+        place: Place,
+        entry: PutEntry,
+        put: PutId,
+        chunks: list[ChunkEntry],
+        asked: float,
+        lagged_to: int,
     ) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
@@ -514,7 +517,8 @@ class RingSource:
         for lo, hi, reason in (
             (intact, entry.kept, Reason.CORRUPT),
             (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
-            (entry.wanted, put.count, Reason.KEEP_RATE),
+            (entry.wanted, lagged_to, Reason.LAGGED),
+            (max(entry.wanted, lagged_to), put.count, Reason.KEEP_RATE),
         ):
             if lo < hi:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
@@ -601,6 +605,12 @@ class RingSource:
 
 def news_of_ending(how: Ending | None, was_told: bool) -> RankNews:
     return "finished" if how == "finished" else "failed_when_told" if was_told else "failed"
+
+
+def _gather(spanning: Spanning | None, first: WholeCopy) -> None:
+    """No method, since a cycle would keep a finished ring mapped."""
+    assert spanning
+    spanning.gather(first)
 
 
 def _add_holder(held: list[Held | Doubted], span: Span, holder: int) -> None:

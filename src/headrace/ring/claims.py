@@ -175,9 +175,10 @@ class RingClaims:
         self._was_full |= put.kept < put.wanted and ring.CUT_REASONS[put.cut_reason] is Reason.RING_FULL
 
     def steer(self) -> None:
-        """Only the simulation's own run can stop the stream. One whose keepers are away asks for nothing."""
-        asking = [reader for reader in self._readers if reader.is_heard and not reader.stopped]
-        self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking or [self._first])
+        """Only the simulation's own run can stop the stream. A run's last rate counts until it stalls."""
+        running = [reader for reader in self._readers if reader.is_steered and not reader.stopped]
+        asking = [reader for reader in running if not reader.is_stalled] or [self._first]
+        self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking)
         self._ring.header[ring.STOPPED] = int(self._first.stopped and not self._goes_on())
 
     def awaits(self, reader: RingReader, serial: int) -> bool:

@@ -17,6 +17,7 @@ from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry,
 
 WHOLE_SHARE = 1 << 52  # a share is stored as a whole number of these parts,
 STOPPED_SHARE, PASSED_OVER = -1, -2  # or as one of these
+WAS_STALLED = 2 * WHOLE_SHARE  # added to a share
 
 
 class Place(NamedTuple):
@@ -71,7 +72,9 @@ class RingReader:
         self._own = header
         self.sharing: Sharing | None = None
         self.keep_rate, self.stopped = 1.0, False  # what this run asks for
-        self.is_heard = True  # its keepers have spoken lately, so that is worth the rank's time
+        self.is_heard = True  # its keepers have spoken lately
+        self.is_steered = True  # they have said what it asks for
+        self.is_stalled = False  # it loses samples for taking none, so they are not worth the rank's time
         self.joined = 0  # the last serial that is not this run's
         self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
         self.predecessor = 0
@@ -113,7 +116,8 @@ class RingReader:
 
     def use_marks(self, marks: ring.AttachedMarks) -> None:
         """Read for an attached run. Call it before `take_over`."""
-        self._marks, self._own, self.is_heard = marks, marks.header, False
+        self._marks, self._own = marks, marks.header
+        self.is_heard = self.is_steered = False
         self.joined = max(0, marks.header[ring.JOINED])
         if (incarnation := marks.header[ring.LAST_INCARNATION_BEFORE]) > 0:
             self.last_step_before = incarnation, max(0, marks.header[ring.LAST_STEP_BEFORE])
@@ -200,8 +204,14 @@ class RingReader:
         is_shared = self.sharing is not None and self.sharing.is_shared
         if (is_shared or (put.keep_share == 1 and not self.stopped)) and not self._was_read(place):
             wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
-            self._store_share(place, STOPPED_SHARE if self.stopped else wanted)
-        return parts / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None
+            self._store_share(
+                place, STOPPED_SHARE if self.stopped else wanted + WAS_STALLED * self.is_stalled
+            )
+        return parts % WAS_STALLED / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None
+
+    def was_stalled(self, place: Place) -> bool:
+        """As this put was first read. Ask after `own_share`."""
+        return self._stored_share(place) >= WAS_STALLED
 
     def mark_passed_over(self, place: Place) -> None:
         """For a put. Its data may go back to the rank while its slot stays, so an heir must not send it."""
@@ -370,7 +380,7 @@ class RingReader:
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:
-        self.keep_rate, self.stopped, self.is_heard = keep_rate, stopped, True
+        self.keep_rate, self.stopped, self.is_heard, self.is_steered = keep_rate, stopped, True, True
         if self.sharing:
             return self.sharing.steer()
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate

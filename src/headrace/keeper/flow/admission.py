@@ -60,7 +60,9 @@ class Admission:
         self._horizon = Horizon(1.0, clock())
         if config.staging.stock == "steps":
             last = commit_log.log_state
-            self._horizon = Horizon(last.keep_rate, clock(), last.doubted_load, last.doubted_period_s)
+            self._horizon = Horizon(
+                last.keep_rate, clock(), last.doubted_load, last.doubted_period_s, last.doubted_s
+            )
         self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
@@ -316,8 +318,9 @@ class Admission:
                         arrears_share=statistics.fmean([min(1.0, s.samples.arrears_share) for s in fed]),
                     ),
                 )
+            horizon = self._horizon
             self._writer.step(
-                SetKeepRate(self.keep_rate, self._horizon.doubted_load, self._horizon.known_period_s)
+                SetKeepRate(self.keep_rate, horizon.doubted_load, horizon.known_period_s, horizon.doubted_s)
             )
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,

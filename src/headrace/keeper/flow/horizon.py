@@ -75,10 +75,15 @@ class Patience:
     A run that has long been light is given longer, up to a limit that keeps its drain short.
     """
 
-    def __init__(self, load: float) -> None:
+    def __init__(self, load: float, spent_s: float) -> None:
         self.load = load  # the last that added to the backlog; 0 if there is no such backlog
-        self._heavy_s = self._earned_s = 0.0
+        self._heavy_s, self._earned_s = spent_s if load else 0.0, 0.0
         self._shed_at = float("-inf")
+
+    @property
+    def spent_s(self) -> float:
+        """For a successor, which has earned nothing: of the least patience. Negative while more is left."""
+        return self._heavy_s - max(0.0, self._earned_s - LEAST_PATIENCE_S)
 
     def note_heavy(self, seconds: float, load: float) -> None:
         self.load, self._heavy_s = load, self._heavy_s + seconds
@@ -99,14 +104,21 @@ class Patience:
 
 
 class Horizon:
-    def __init__(self, rate: float, now: float, doubted_load: float = 0.0, period_s: float = 0.0) -> None:
-        """The rate, the load and its period are the last leader's. The patience begins again."""
+    def __init__(
+        self,
+        rate: float,
+        now: float,
+        doubted_load: float = 0.0,
+        period_s: float = 0.0,
+        doubted_s: float = 0.0,
+    ) -> None:
+        """The rate is the last leader's, and so is the load, with its period and how long it has lasted."""
         self.rate = rate  # the highest keep rate that it allows; below 1 means overload
         self.period_s = LEAST_PERIOD_S
         self.stocking = Stocking()  # what it asks of the stagers
         self.known_period_s = period_s if doubted_load else 0.0  # the last that rested on a measured step
         self._trainers, self._joined_at = 0, now
-        self._patience, self._updated_at = Patience(doubted_load), now
+        self._patience, self._updated_at = Patience(doubted_load, doubted_s), now
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
         self._reserve = float("inf")  # in samples, at the last intake that was known
         self._excessive_at = float("-inf")
@@ -120,6 +132,10 @@ class Horizon:
     def doubted_load(self) -> float:
         """The load that left a backlog which may yet be thinned, or 0."""
         return self._patience.load
+
+    @property
+    def doubted_s(self) -> float:
+        return self._patience.spent_s
 
     def update(self, now: float, flows: Flows) -> None:
         tick_s, self._updated_at = now - self._updated_at, now

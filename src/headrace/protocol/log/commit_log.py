@@ -269,8 +269,8 @@ class CommitLog:
                 self.history.hold_for_retrain(version, now)
             case KeepForScorer(scorer, versions):
                 self.history.hold_for_scorer(scorer, versions, now)
-            case SetKeepRate(rate, doubted_load, period_s):
-                log_state.doubted_period_s = period_s
+            case SetKeepRate(rate, doubted_load, period_s, doubted_s):
+                log_state.doubted_period_s, log_state.doubted_s = period_s, doubted_s
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
                 self._stop_in = log_state.segments + 1

@@ -73,6 +73,7 @@ class SetKeepRate:
     rate: float
     doubted_load: float
     period_s: float
+    doubted_s: float
 
 
 @dataclass(slots=True)

@@ -214,6 +214,7 @@ class LogState(Struct):
     forgetting: ForgettingBook = field(default_factory=ForgettingBook)
     grades: Grades = field(default_factory=Grades)
     relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
+    doubted_s: float = 0.0  # for which `doubted_load` has lasted: see Patience.spent_s
 
     @property
     def closed(self) -> bool:
