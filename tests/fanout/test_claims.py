@@ -28,7 +28,7 @@ from headrace.core.stored.records import (
     unpack_rows,
 )
 from headrace.feeder.feeder import Feeder
-from headrace.feeder.outlets import Outlets, share_out
+from headrace.feeder.outlets import Outlets, share_out, steer_ring
 from headrace.launch.rundir import create_run
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
@@ -424,3 +424,33 @@ def test_an_attempt_that_began_among_the_entries_which_a_run_missed_has_an_open_
     }
     assert steps and 0 not in steps
     assert Missed(0, second, 0) in laggard.rows
+
+
+def advance_steered(node, steps):
+    for _ in range(steps):
+        node.advance()
+        steer_ring(node.claims, {run.feeder: run.source for run in node.runs})
+
+
+def test_a_run_whose_keepers_are_away_keeps_its_own_rate():
+    node = Node(0, slots=1024)
+    light, _ = node.attach(1.0), node.attach(0.125)
+    advance_steered(node, 3)
+    light.files = False
+    advance_steered(node, 20)
+    assert not light.feeder.is_heard
+    assert "keep_rate" not in total(node.finish()[0])
+
+
+def test_a_run_that_takes_nothing_asks_for_nothing_until_it_is_back_and_loses_that_as_lagged():
+    node = Node(0)
+    node.attach(0.125)
+    stalled = node.attach(1.0)
+    stalled.sends = False
+    advance_steered(node, 30)
+    assert {receipt.kept for receipt in node.receipts[-10:]} == {SAMPLES // 8}
+    stalled.sends = True
+    advance_steered(node, 5)
+    assert node.receipts[-1].kept == SAMPLES
+    fates = node.finish()[1]
+    assert fates[25]["lagged"] >= 2 * (SAMPLES - SAMPLES // 8) and "keep_rate" not in fates[25]

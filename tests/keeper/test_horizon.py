@@ -159,3 +159,14 @@ def test_a_drain_thins_by_the_last_step_that_was_measured_and_a_new_leader_by_no
     for now in range(41, 100):
         horizon.drain(now, INTAKE), new.drain(now, INTAKE)
     assert (horizon.stocking.limit_s, new.stocking.limit_s) == (34, 0)
+
+
+@pytest.mark.parametrize(("light_s", "patience_s"), [(0, 30), (60, 60)])
+def test_leaders_that_follow_one_another_share_one_patience(light_s, patience_s):
+    horizon = Horizon(1.0, 0.0)
+    rates(horizon, 0, light_s, **LIGHT)
+    for heavy_s in range(0, 2 * patience_s, 12):
+        if min(rates(horizon, light_s + heavy_s, 12, **HEAVY)) < 1:
+            break
+        horizon = Horizon(1.0, light_s + heavy_s + 12, horizon.doubted_load, 2, horizon.doubted_s)
+    assert patience_s - 12 <= heavy_s <= patience_s

@@ -1,5 +1,6 @@
 """Ranks of either library, on two nodes, feeding a second run over the real wire."""
 
+import gc
 from contextlib import closing
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 from headrace.core.stored.records import Phase, RankClosed, SignedOff
 from headrace.feeder.outlets import TICK_S
+from headrace.feeder.service import MOST_LINGERING
 from headrace.launch.attachment import Attachment
 from tests.producer.rig import World, each_client
 
@@ -107,3 +109,21 @@ def test_pairs_that_wait_for_their_target_get_a_fate_when_the_first_run_is_stopp
     world.keeper.assignment.phase = Phase.DRAINING
     world.until(lambda: other.keeper.of(SignedOff))
     assert other.fates(receipt)["run_ended"] == set(range(8))
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_feeder_lets_go_of_the_rings_of_members_that_have_finished(world, request, is_shared):
+    if is_shared:
+        request.getfixturevalue("other")
+    else:
+        world.feeder()
+    service, most = world.feeders["node"][0], MOST_LINGERING * is_shared
+    gc.disable()
+    try:
+        for rank in range(2 * most + 3):
+            with world.producer(rank) as out:
+                receipt = out.put(0, x=np.ones((4, 8)))
+                world.until(lambda receipt=receipt: len(world.delivered(receipt)) == 4)
+        world.until(lambda: len(service._inodes) <= most)
+    finally:
+        gc.enable()

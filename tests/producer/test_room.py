@@ -194,3 +194,29 @@ def test_an_array_that_could_never_fit_costs_the_other_kinds_nothing(make_world)
         assert out.put(step, "large", x=np.ones((2, KB * KB), "u1")).dropped == {"ring_full": 2}
         assert not out.put(step, "small", x=np.ones((2, KB), "u1")).dropped
         drain()
+
+
+@pytest.mark.parametrize(
+    ("how", "boxes", "copies", "late"),
+    [
+        ({}, 1, 1.6, 2),
+        ({"target_after": 1}, 1, 2.4, 1),
+        ({"target_after": 1}, 1, 2.9, 3),
+        ({"target_after": 1}, 4, 4.5, 1),
+    ],
+)
+def test_a_boxs_samples_stand_for_its_winners_that_a_ring_of_few_copies_lost(
+    make_world, how, boxes, copies, late
+):
+    out, drain = drained(make_world(f"[simulation]\nring_mb = {copies * 17 / 1024}"))
+    out.declare("mesh", tile=(16 * KB,), **how)
+    unanswered, stands_for, steps = deque(), 0.0, 600
+    for step in range(steps):
+        for box in range(boxes):
+            out.put(step, "mesh", origin=(box,), u=np.ones(16 * KB, "u1"))
+        unanswered.append(sent := drain.blocks())
+        stands_for += sum(1 / block.chance for block in sent)
+        for block in unanswered.popleft() if len(unanswered) > late else ():
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for == pytest.approx(boxes * steps, rel=0.15)

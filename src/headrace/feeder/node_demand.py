@@ -24,7 +24,6 @@ Flow = tuple[float, float]  # a period, and an amount a second for each unit of 
 class Seat:
     def __init__(self) -> None:
         self.samples, self.nbytes = Demand(), Demand()
-        self.ranks = 0  # that have put in it
         self.is_new_rank = True  # which has yet to put
         self.has_turnover = False  # its last rank came in good time after the one before
         self._step: tuple[int, int] | None = None  # the rank's, with its incarnation
@@ -33,7 +32,7 @@ class Seat:
 
     @property
     def counts_beats(self) -> bool:
-        return self.ranks > 1 and self._put_at - self._first_put_at < SETTLING_BEATS * BEAT_S
+        return self.has_turnover and self._put_at - self._first_put_at < SETTLING_BEATS * BEAT_S
 
     def note(self, step: tuple[int, int], put_at: float, samples: float, nbytes: float, kind: Kind) -> None:
         if self.is_new_rank:
@@ -55,8 +54,7 @@ class Seat:
         if is_restart:
             self.samples.skip_to(put_at)
             self.nbytes.skip_to(put_at)
-        self.has_turnover = self.ranks > 0 and not is_restart
-        self.ranks, self.is_new_rank = self.ranks + 1, False
+        self.has_turnover, self.is_new_rank = self._step is not None and not is_restart, False
         self._step, self._first_put_at = None, put_at
 
 

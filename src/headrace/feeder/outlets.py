@@ -302,10 +302,8 @@ class Outlets:
                 self._end(name)
         self._share_out()
         for shared in list(self._rings.values()):
-            for feeder, source in shared.sources.items():
-                source.reader.is_heard, source.reader.is_stalled = feeder.is_heard, feeder.is_stalled
             if shared.claims:
-                shared.claims.steer()
+                steer_ring(shared.claims, shared.sources)
             self._empty_if_unused(shared)
         self._is_ticking = bool(self._outlets)
         if self._is_ticking:
@@ -333,6 +331,13 @@ class Outlets:
             spare_rings -= 1
             if shared.is_replaced and (spare_bytes < 0 or spare_rings < 0):
                 share_out(shared.claims, shared.sources, now, True)
+
+
+def steer_ring(claims: RingClaims, sources: dict[Feeder, RingSource]) -> None:
+    """By how each run fares, which may change though its keepers say nothing."""
+    for feeder, source in sources.items():
+        source.reader.is_heard, source.reader.is_stalled = feeder.is_heard, feeder.is_stalled
+    claims.steer()
 
 
 def share_out(

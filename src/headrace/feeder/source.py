@@ -564,6 +564,8 @@ class RingSource:
             self._spanning.add(reader, entry, cells, copy, held)
         elif recipe.cut.domain and held:
             return held.drop_unsent(Reason.CORRUPT)
+        if not recipe.cut.domain:
+            self._windows.shortfalls.note_put(copy.box, entry)
         self._windows.add(copy, held)
         if not held:
             copy.release()

@@ -25,6 +25,7 @@ from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.matching import Population
 from headrace.feeder.particles import LocalRows, MeshCutter, ParticleCutter
+from headrace.feeder.shortfalls import Shortfalls
 from headrace.ring.declaration import PLACE_BITS, Recipe
 from headrace.ring.layout import TallyEntry, kind_bit
 
@@ -158,6 +159,7 @@ class Windows:
         self._is_only_rank = (config.simulation.ranks_per_member or config.simulation.ranks) == 1
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
+        self.shortfalls = Shortfalls()
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
         self._torn = (
@@ -219,7 +221,7 @@ class Windows:
             else:
                 windows = self._extend(waiting.popleft(), copy)
         if held and self._holdout.splits(put, cut.target_after, cut.later_steps):
-            held.drop_unsent(Reason.HELD_OUT_OVERLAP)
+            self._drop(_Window(copy, held), Reason.HELD_OUT_OVERLAP)
         elif held:
             windows.append(_Window(copy, held))
         if windows:
@@ -243,9 +245,13 @@ class Windows:
 
     def _drop_oldest(self, box: tuple[str, int], reason: Reason) -> None:
         for window in self._waiting[box].popleft().windows:
-            window.held.drop_unsent(reason)
+            self._drop(window, reason)
         if target := self._arriving.pop(box, None):
             target.let_go()
+
+    def _drop(self, window: _Window, reason: Reason) -> None:
+        self.shortfalls.note_drop(window.first.box, window.held, reason)
+        window.held.drop_unsent(reason)
 
     def _extend(self, chain: _WaitingWindows, target: WholeCopy | WholeStep) -> list[_Window]:
         """Gives each window its next target. Returns those that need more."""
@@ -253,7 +259,7 @@ class Windows:
         for window in chain.windows:
             first, cut = window.first, window.first.recipe.cut
             if not cut.domain and (reason := _why_no_target(first, target.counterpart(first))):
-                window.held.drop_unsent(reason)
+                self._drop(window, reason)
                 continue
             first.add_target(target)  # even one with no box, so that an heir finds that it was put
             if chain.target_step < first.put.step + cut.later_steps * cut.target_after:
@@ -286,6 +292,7 @@ class Windows:
                 first.recipe, cutter, [[[LocalRows(b)] for b in s.species] for s in states]
             )
         held.cut_with(cutter)
+        self.shortfalls.settle(first.box, held)
         self._backlog.add(held)
 
     def _tell_of_unmatched(self, held: HeldPut, unmatched: int, rows: int) -> None:

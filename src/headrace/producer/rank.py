@@ -240,7 +240,7 @@ class Rank:
             id.incarnation, id.step, id.count, put.wanted, put.kept, ring.CUT_REASONS.index(put.reason),
             put.outline.nbytes, put.known.name_at, ring.NO_SLOT, put.keep_share,
             (budget.spent_s + budget.excused_s) * 1e3, put.began, self.stopwatch.waited_s * 1e3, id.first,
-            put.odds if put.kept or put.draws.is_common else 1.0, put.box, put.gate,
+            put.odds if put.allowed or put.draws.is_common else 0.0, put.box, put.gate,
         )  # fmt: skip
         for chunk in chunks:
             self.draws.slots.taken += 1
@@ -321,6 +321,7 @@ class Rank:
             if keep_share < 1:
                 self._draw_for_keep_rate(put, counts)
             put.reason = Reason.DEADLINE if wins else draws.reason
+            put.allowed, put.odds = put.wanted * wins, min(1.0, pieces * draws.share)
             if writer.stopped:
                 put.wanted, put.reason = id.count, Reason.RUN_ENDED
             receipt = self._publish(put, ())

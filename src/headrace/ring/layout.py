@@ -87,7 +87,7 @@ class PutEntry(NamedTuple):
     put_at: float
     excused_ms: float
     first: int = 0  # as in PutId
-    odds: float = 1.0  # that it had in the rank's draws among the step's puts
+    odds: float = 1.0  # that it had in the rank's draws among the step's puts; 0 if it lost its draw
     box: int = 0  # a later put is this one's target only if it has the same kind and box
     gate: float = 1.0  # the odds that its step passed, if `wants` was asked. They are in `keep_share` too.
 

@@ -181,14 +181,14 @@ class BatchServer:
         self, session: TrainerSession, fill: bool, form: dict[str, bytes] | None = None
     ) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer = self._view, self._buffer
-        wanted = buffer.fresh_in(self.batcher.usual_size(session))
+        wanted = buffer.fresh_in(size := self.batcher.usual_size(session))
         ready = buffer.shapes.count(form) if form else buffer.ready
         filled_share, scale = 1 - ready / wanted if fill else 0.0, self.batcher.scale(session)
         draws, nbytes = self.batcher.draw(session, fill, form)
         if not draws:
             return
         self._allowance.charge(draws)
-        buffer.gathering.note_batch(wanted, count_of([draw for draw in draws if draw.fresh]))
+        buffer.gathering.note_batch(size, count_of([draw for draw in draws if draw.fresh]))
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)

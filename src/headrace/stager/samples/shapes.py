@@ -60,14 +60,13 @@ class Gathering:
     """How many unseen samples must wait before batches can be whole: a batch's worth for each further shape.
 
     Those are no backlog. If they counted as one, short batches would pass for the trainers' pace, and the
-    stock would be cut to that pace, which makes batches shorter still.
+    stock would be cut to that pace, which makes batches shorter still. It takes the whole of a batch, since replays
+    of other shapes get batches of their own.
     """
 
     def __init__(self, unseen: ShapeIndex) -> None:
         self._unseen = unseen
-        self._places = self._fresh = (
-            0.0  # of a batch: its room for fresh samples, and how many it usually has
-        )
+        self._places = self._fresh = 0.0  # of a batch: its size, and the fresh samples that it usually has
 
     def note_batch(self, places: int, fresh: int) -> None:
         if fresh:

@@ -67,7 +67,7 @@ class UnseenBuffer:
         self.shapes = ShapeIndex()  # of those
         self.served = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
-        self._ready_bytes = 0.0
+        self._ready_bytes = self._last_sample_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
         self.fatal_puts = FatalPuts()
         self._forgotten = ForgottenSteps()
@@ -92,8 +92,8 @@ class UnseenBuffer:
 
     @property
     def sample_bytes(self) -> float:
-        """The mean of those in `ready`, or 1."""
-        return self.ready_bytes / max(1, self.ready) or 1.0
+        """The mean of those in `ready`, or else of the last block that came. At least 1."""
+        return max(1.0, self.ready_bytes / self.ready if self.ready else self._last_sample_bytes)
 
     @property
     def arrears_bytes(self) -> float:
@@ -133,7 +133,7 @@ class UnseenBuffer:
         block.deaths, block.put_weight = died, put_weight
         if died:
             self.fatal_puts.note_earlier_deaths(block)
-        self.schemas[put.kind] = columns.schema
+        self.schemas[put.kind], self._last_sample_bytes = columns.schema, block.bytes_of(1)
         self._sieves.note_arrival(put)
         self.queue.note_arrival(block)
         self._shares.note_arrival(put, len(span))
