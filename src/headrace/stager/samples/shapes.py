@@ -60,8 +60,8 @@ class Gathering:
     """How many unseen samples must wait before batches can be whole: a batch's worth for each further shape.
 
     Those are no backlog. If they counted as one, short batches would pass for the trainers' pace, and the
-    stock would be cut to that pace, which makes batches shorter still. It takes the whole of a batch, since replays
-    of other shapes get batches of their own.
+    stock would be cut to that pace, which makes batches shorter still. It takes the whole of a batch, since
+    replays of other shapes get batches of their own.
     """
 
     def __init__(self, unseen: ShapeIndex) -> None:
