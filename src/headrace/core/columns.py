@@ -110,10 +110,14 @@ def _tuples(descr: Any) -> Any:
     ]
 
 
+COLUMN_BYTES = 144  # of the objects that say where a column lies
+USUAL_INDEX_BYTES = 1024  # which is a part of every block's cost: see settings/memory_budget.py
+
+
 class Columns:
     """The bytes of `count` samples. Raises ValueError if they do not fit the schema."""
 
-    __slots__ = ("_columns", "count", "data", "schema")
+    __slots__ = ("_columns", "count", "data", "index_bytes", "schema")
 
     def __init__(self, schema: bytes, count: int, data: Bytes) -> None:
         self.schema, self.count, self.data = _shared(schema), count, data
@@ -136,6 +140,8 @@ class Columns:
             at += field.item_bytes * (count if rows is None else int(rows[-1]))
         if at != len(data):
             raise ValueError(f"the schema needs {at} bytes but the block has {len(data)}")
+        index_bytes = COLUMN_BYTES * len(self._columns) + sum(starts.nbytes for starts in row_starts.values())
+        self.index_bytes = max(0, index_bytes - USUAL_INDEX_BYTES)  # of this object, beyond a usual one
 
     def extents(self, lo: int, hi: int) -> list[tuple[int, int]]:
         """Where samples lo..hi-1 of these lie in `data`: a (start, stop) for each column."""

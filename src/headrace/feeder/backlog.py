@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from heapq import nsmallest
 from itertools import accumulate, islice
-from math import ceil
+from math import ceil, inf
 from random import Random
 
 from headrace.core.stored.records import Reason
@@ -13,6 +13,8 @@ from headrace.feeder.held_put import HeldPut, OutgoingBlock, block_samples
 from headrace.ring.reader import RingReader
 
 MIXED_PUTS = 64  # only the oldest compete, which bounds the work for each block
+
+PUT_OBJECTS_BYTES = 3072  # what the feeder and the ring's table keep of a put until it has been sent
 
 MAX_CREDIT_BYTES = 32 << 20
 START_BYTES = 16 << 10
@@ -38,6 +40,7 @@ class Backlog:
         self._copies: list[OutgoingBlock] = []  # cut ahead of their turn: see `copy_out`
         self.copies_load = 0
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
+        self.objects_room_bytes = inf  # for what is kept of the puts. Their samples are in the rings.
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
     @property
@@ -46,6 +49,9 @@ class Backlog:
         return self._now() - max(self.cut_at, self._loaded_at) if self.load else 0.0
 
     def add(self, put: HeldPut) -> None:
+        """With no room for its objects, the latest put is dropped, as from a ring that is full."""
+        if PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) >= self.objects_room_bytes:
+            return put.drop_unsent(Reason.RING_FULL)
         if not self.load:
             self._loaded_at = self._now()
         self._puts.append(put)

@@ -388,6 +388,7 @@ class Feeder:
             source.note_longest_block(last_chance=source.done)
         self._blocked_ms = max([self._blocked_ms, *(source.blocked_ms for source in self._sources)])
         self._bound_left_rings(now)
+        self._backlog.objects_room_bytes = self._room_to_borrow()
         for source in [source for source in self._sources if source.done]:
             self._sources.pop(source)()
         running = [source for source in self._sources if not source.ended]

@@ -227,7 +227,8 @@ class RingClaims:
                 entry.overtaken_at = min(entry.overtaken_at, now)
         if self._was_full:
             self._was_full, self._full_until = False, now + 2 * grace_s
-        allowed = 0 if is_replaced or now <= self._full_until else half
+        has_stalled = any(reader.is_stalled for reader in self._readers)  # it loses its oldest in any case
+        allowed = 0 if is_replaced or has_stalled or now <= self._full_until else half
         nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
         due_at = now - (LEFT_S if is_replaced else self._step_s / 2)
         for entry in self._with_data.values():

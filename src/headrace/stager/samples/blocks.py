@@ -58,7 +58,7 @@ class StoredBlock:
 
     @property
     def nbytes(self) -> int:
-        return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
+        return len(self.columns.data) + self.columns.index_bytes + BLOCK_OVERHEAD_BYTES
 
     @property
     def is_copy(self) -> bool:

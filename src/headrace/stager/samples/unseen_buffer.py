@@ -66,7 +66,7 @@ class UnseenBuffer:
         self.ready = 0  # unseen samples that can be drawn
         self.shapes = ShapeIndex()  # of those
         self.served = 0  # unseen samples in batches whose fate is not known yet
-        self.evicted_bytes = 0
+        self.evicted_bytes = self._index_bytes = 0
         self._ready_bytes = self._last_sample_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
         self.fatal_puts = FatalPuts()
@@ -107,7 +107,7 @@ class UnseenBuffer:
     @property
     def payload(self) -> float:
         """The share of `fill` that is not overhead."""
-        return 1 - BLOCK_OVERHEAD_BYTES * len(self._unseen.blocks) / max(1, self._unseen.nbytes)
+        return 1 - (BLOCK_OVERHEAD_BYTES * self.blocks + self._index_bytes) / max(1, self._unseen.nbytes)
 
     @property
     def grain(self) -> float:
@@ -291,6 +291,7 @@ class UnseenBuffer:
     def _add_unseen(self, block: StoredBlock) -> None:
         if block not in self._unseen:
             self._unseen.add(block)
+            self._index_bytes += block.columns.index_bytes
             self._queue_of(block).add(block)
         if block.is_in(self._forgotten):
             self._evict(block, Reason.FORGOTTEN)
@@ -340,6 +341,7 @@ class UnseenBuffer:
         block.unseen = []
         self._count_ready(block, -count_of(draws))
         self._unseen.remove(block)
+        self._index_bytes -= block.columns.index_bytes
         self._queue_of(block).remove(block)
         return draws
 
