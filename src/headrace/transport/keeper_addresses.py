@@ -9,8 +9,6 @@ would have sent anyway. A process that hears news writes it beside run.toml, for
 its neighbours.
 """
 
-import os
-import tempfile
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -19,6 +17,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core import durable
 from headrace.core.messages import (
     Answer,
     Assignment,
@@ -50,6 +49,7 @@ AnyRun = TypeVar("AnyRun", bound=Run)
 class ReplacedNote(msgspec.Struct):
     run: str  # tells it from the note of an earlier run at the same path
     replacements: list[Replacement]
+    founding: int | None = None  # likewise, after `init --anew`. Up to format 8, notes do not say.
 
 
 class KeeperAddresses:
@@ -58,6 +58,8 @@ class KeeperAddresses:
     def __init__(self, run: Run) -> None:
         self._directory, self._names = run.directory, run.config.run.keepers
         self._run = run.key("replaced-keepers").hex()[:16]
+        self._in_sight = Run(run.directory, run.config, run.secret).keepers_in_sight  # so that no pin is kept
+        self._founding = run.config.run.founding
         self._known: set[Replacement] = set()
         self.read_notes()
 
@@ -104,7 +106,7 @@ class KeeperAddresses:
 
     def read_notes(self) -> None:
         """The one beside run.toml, and those of the keepers' directories that are in sight."""
-        for name in "", *(f"keeper-{index}" for index in range(len(self._names))):
+        for name in "", *(f"keeper-{index}" for index in self._in_sight()):
             self.learn(self._noted_in(self._directory / name))
 
     def write_note(self, directory: Path | None = None) -> bool:
@@ -113,9 +115,9 @@ class KeeperAddresses:
         noted = self._noted_in(directory)
         if noted >= self._known.copy():
             return True
-        note = ReplacedNote(self._run, sorted(noted | self._known))
+        note = ReplacedNote(self._run, sorted(noted | self._known), self._founding)
         try:
-            _replace(directory / REPLACED_FILE, msgspec.json.encode(note))
+            durable.write(directory / REPLACED_FILE, msgspec.json.encode(note))
         except OSError:
             return False
         return True
@@ -136,7 +138,7 @@ class KeeperAddresses:
         """Nothing if the note is missing or damaged: the others tell of it again."""
         with suppress(OSError, msgspec.MsgspecError), (directory / REPLACED_FILE).open("rb") as file:
             note = msgspec.json.decode(file.read(MOST_BYTES), type=ReplacedNote)
-            if note.run == self._run:
+            if note.run == self._run and note.founding in (None, self._founding):
                 return set(note.replacements)
         return set()
 
@@ -160,20 +162,3 @@ def with_keepers(run: AnyRun, keepers: tuple[str, ...]) -> AnyRun:
         return run
     settings = msgspec.structs.replace(run.config.run, keepers=keepers)
     return replace(run, config=msgspec.structs.replace(run.config, run=settings))
-
-
-def _replace(path: Path, content: bytes) -> None:
-    descriptor, draft = tempfile.mkstemp(prefix=f"{path.name}.", dir=path.parent)
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file)
-        os.replace(draft, path)
-    finally:
-        Path(draft).unlink(missing_ok=True)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
