@@ -127,6 +127,26 @@ def test_samples_do_not_wait_for_their_like_until_they_are_too_old():
     assert node.buffer.used > 100
 
 
+@pytest.mark.parametrize("share", [0.0, 0.5])
+def test_nor_do_those_of_one_shape_wait_for_an_exact_batch_until_then(share):
+    node = Node(share, max_age_s=4)
+    for _ in range(40):
+        node.put([1], 1)
+        node.train()
+    assert node.buffer.used > 35
+
+
+def test_what_must_gather_for_whole_batches_of_many_shapes_is_no_backlog():
+    node = Node(0.0, exact=False)
+    for _ in range(30):
+        node.put(range(1, 17), 1)
+        node.train(most=4)
+    assert node.buffer.ready > SIZE and node.server.waiting([node.session]) <= 0
+    for _ in range(2 * SIZE):
+        node.put(range(1, 17), 1)
+    assert node.server.waiting([node.session]) > SIZE
+
+
 def test_a_trainer_that_waits_for_a_shape_does_not_pass_for_a_slow_one():
     node = Node(0.0)
     for _ in range(3):

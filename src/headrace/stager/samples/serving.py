@@ -59,9 +59,10 @@ class BatchServer:
             return
         if buffer.undone.held_back_kinds:  # or be about to prove outdated: see past/outdated.py
             return
+        is_expiring = bool(hungry) and self._has_expiring_samples()
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
-            if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):
+            if not (self._batches or is_expiring) and buffer.ready and self._awaits_a_mix(waited_s):
                 return
             size, exact = self.batcher.usual_size(session), session.supply.exact
             # Its stock was handed over in its absence. With replays in its hands, it would be gone again
@@ -78,6 +79,7 @@ class BatchServer:
                     return
                 yield from self._draw(session, *choice)
                 continue
+            is_due |= is_expiring
             is_enough = buffer.ready >= max(buffer.fresh_in(size), size - buffer.seen if exact else 0)
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
@@ -168,9 +170,19 @@ class BatchServer:
 
     def _cannot_wait(self, shape: Shape) -> bool:
         """Its kind has gone on to other shapes, or its samples would soon be dropped as too old."""
-        (kind, schema), (first, last) = shape, self._buffer.shapes.ends(shape)
+        (kind, schema), (_, last) = shape, self._buffer.shapes.ends(shape)
         has_ceased = self._buffer.schemas[kind] != schema and self._buffer.queue.is_overdue(last)
-        return has_ceased or 0 < self._view.config.drops.max_age_s < 2 * (self._view.host.now() - first.born)
+        return has_ceased or self._is_expiring(shape)
+
+    def _has_expiring_samples(self) -> bool:
+        """Then to wait for a fuller or a better mixed batch would lose them."""
+        return self._view.config.drops.max_age_s > 0 and any(
+            map(self._is_expiring, self._buffer.shapes.samples)
+        )
+
+    def _is_expiring(self, shape: Shape) -> bool:
+        first, _ = self._buffer.shapes.ends(shape)
+        return 0 < self._view.config.drops.max_age_s < 2 * (self._view.host.now() - first.born)
 
     def _would_stand_idle(self, session: TrainerSession) -> bool:
         """Fresh samples may yet come, so replays take their place only when this holds."""

@@ -284,7 +284,8 @@ class Shuffler:
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
         free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
-        if level := self._samples_for(self._stocking.level_s):
+        level = self._samples_for(self._stocking.level_s)
+        if level and self.buffer.schemas:  # until a block has come, nothing says how large samples are
             lacking = max(0.0, level - self.stock) * self.buffer.sample_bytes
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
         return math.ceil(free / PARTNERS)
