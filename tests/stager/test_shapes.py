@@ -140,7 +140,7 @@ def test_what_must_gather_for_whole_batches_of_many_shapes_is_no_backlog():
     node = Node(0.0, exact=False)
     for _ in range(30):
         node.put(range(1, 17), 1)
-        node.train(most=4)
+        node.train(most=1)
     assert node.buffer.ready > SIZE and node.server.waiting([node.session]) <= 0
     for _ in range(2 * SIZE):
         node.put(range(1, 17), 1)

@@ -288,6 +288,7 @@ class UnseenBuffer:
             block = self.queue.pick()
         weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind) * block.put_weight
         self._weights.note_held(block.born, -block.waiting, self._chance(block), weight)
+        self._shares.note_arrival(block.span.put, -block.waiting)  # or they would count as drawn here
         return self._empty(block)
 
     def _add_unseen(self, block: StoredBlock) -> None:
