@@ -11,12 +11,12 @@ from math import inf
 from statistics import median
 from typing import NamedTuple
 
-from headrace.feeder.demand import FADING, LULL_SHARE, Demand, Kind
+from headrace.feeder.demand import LULL_SHARE, Demand, Kind
 
 # Members come unevenly, or put all their steps at once. So in a seat that has changed hands, puts count by
 # beats of at least this length, until one rank has put for so many of them.
 BEAT_S, SETTLING_BEATS = 2.0, 8
-MOST_VACANT = 1024
+MOST_VACANT, MOST_LATENESS = 1024, 3  # seats; and as in `Rhythm.lateness`, beyond which one counts no more
 
 Flow = tuple[float, float]  # a period, and an amount a second for each unit of keep rate
 
@@ -116,7 +116,7 @@ class NodeDemand:
         samples: list[Flow] = []
         latest, periods = 0.0, []
         for seat, lateness in (dict.fromkeys(self._taken, 1.0) | awaited).items():
-            if lateness > FADING:
+            if lateness > MOST_LATENESS:
                 continue
             for flows, demand in (nbytes, seat.nbytes), (samples, seat.samples):
                 flows += [(every_s, rate / lateness**2) for every_s, rate in demand.flows(now, keep_rate)]

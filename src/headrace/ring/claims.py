@@ -176,7 +176,11 @@ class RingClaims:
 
     def steer(self) -> None:
         """Only the simulation's own run can stop the stream. A run's last rate counts until it stalls."""
-        running = [reader for reader in self._readers if reader.is_steered and not reader.stopped]
+        running = [
+            reader
+            for reader in self._readers
+            if (reader.is_steered or reader is self._first) and not reader.stopped
+        ]
         asking = [reader for reader in running if not reader.is_stalled] or [self._first]
         self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking)
         self._ring.header[ring.STOPPED] = int(self._first.stopped and not self._goes_on())

@@ -74,7 +74,10 @@ class RingReader:
         self.sharing: Sharing | None = None
         self.keep_rate, self.stopped = 1.0, False  # what this run asks for
         self.is_heard = True  # its keepers have spoken lately
-        self.is_steered = True  # they have said what it asks for
+        self.is_steered = False  # they have said what it asks for
+        self._unsteered_to = (
+            0  # the last serial that the rank may have put before it knew of a keep rate under 1
+        )
         self.is_stalled = False  # it loses samples for taking none, so they are not worth the rank's time
         self.joined = 0  # the last serial that is not this run's
         self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
@@ -118,8 +121,7 @@ class RingReader:
 
     def use_marks(self, marks: ring.AttachedMarks) -> None:
         """Read for an attached run. Call it before `take_over`."""
-        self._marks, self._own = marks, marks.header
-        self.is_heard = self.is_steered = False
+        self._marks, self._own, self.is_heard = marks, marks.header, False
         self.joined = max(0, marks.header[ring.JOINED])
         if (incarnation := marks.header[ring.LAST_INCARNATION_BEFORE]) > 0:
             self.last_step_before = incarnation, max(0, marks.header[ring.LAST_STEP_BEFORE])
@@ -204,7 +206,9 @@ class RingReader:
             self._marks.set(chunk_slot, ring.SENT, 0)
             self._marks.set(chunk_slot, ring.SENDER, 0)
         is_shared = self.sharing is not None and self.sharing.is_shared
-        if (is_shared or (put.keep_share == 1 and not self.stopped)) and not self._was_read(place):
+        # One that was cut short stays as it is, since its receipt has given the reasons.
+        is_unsteered = place.serial <= self._unsteered_to and put.kept == put.wanted and not self.stopped
+        if (is_shared or is_unsteered) and not self._was_read(place):
             wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
             self._store_share(
                 place, STOPPED_SHARE if self.stopped else wanted + WAS_STALLED * self.is_stalled
@@ -387,6 +391,8 @@ class RingReader:
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:
+        if keep_rate < 1 and not (self.is_steered or self.predecessor):
+            self._unsteered_to = self.last_published + 1  # one may be under way
         self.keep_rate, self.stopped, self.is_heard, self.is_steered = keep_rate, stopped, True, True
         if self.sharing:
             return self.sharing.steer()
