@@ -483,8 +483,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
     if (has_slot && is_common) copied_bytes = copy_box(rank, put, is_stopped);
     if (entry->kept < put->allowed && !rank->gathering.is_late && hr_may_fit(&put->kind->draws, size_of(put), writer))
         rank->draws.was_cut = true;
-    /* The feeder makes up for a winner that was not copied, unless the others' odds allow for that. */
-    if (!entry->kept && !is_common && (!put->allowed || rank->gathering.is_late)) entry->odds = 0;
+    if (!put->allowed && !is_common) entry->odds = 0;
     charge(rank, put, copied_bytes);
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &put->permutation);

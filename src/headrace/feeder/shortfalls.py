@@ -1,10 +1,10 @@
 """Makes a box's later samples stand for those that won the rank's draws, and were lost all the same.
 
-A rank cannot know when its feeder will give room back, or that a step will be slow. So in a ring of a few
-copies a winner may find no room, or no room for its target, and that is in no draw's odds. Nor are the next
-odds true, since they answer to that loss. But the feeder sees every put. From such a loss on, it keeps the
-box's *balance*: what was offered, less what its samples stand for. Each sample's chance evens out a part of
-that, so the sum of 1 / chance is what was offered, box by box. journal/small-rings.md has the other designs.
+A rank cannot know when its feeder will give room back. So in a ring of a few copies a winner may find no
+room, or none for its target, and that is in no draw's odds. Nor are the next odds true, since they answer
+to that loss. But the feeder sees every put. From such a loss on, it keeps the box's *balance*: what was
+offered, less what its samples stand for. Each sample's chance evens out a part of that, so the sum of 1 /
+chance is what was offered, box by box. journal/small-rings.md has the other designs.
 """
 
 from dataclasses import dataclass
@@ -35,12 +35,16 @@ class Shortfalls:
         self._balances: dict[Box, _Balance] = {}
 
     def note_put(self, box: Box, entry: PutEntry) -> None:
-        if not entry.wanted or CUT_REASONS[entry.cut_reason] is Reason.RUN_ENDED:
+        if not entry.wanted or (reason := CUT_REASONS[entry.cut_reason]) is Reason.RUN_ENDED:
             return
-        if entry.odds and not entry.kept:  # one that lost its draw has odds of 0
+        if reason is Reason.RING_FULL and entry.odds and not entry.kept:  # a loser of the draw has odds of 0
             self._note_loss(box, 0.0)
         if balance := self._balances.get(box):
             balance.samples += entry.wanted / max(LEAST_CHANCE, entry.keep_share)
+
+    def note_tally(self) -> None:
+        """Some puts were only counted, so nobody knows what each box has offered."""
+        self._balances.clear()
 
     def note_drop(self, box: Box, put: HeldPut, reason: Reason) -> None:
         """Of a window. Only a target that the rank could not copy is made up for."""

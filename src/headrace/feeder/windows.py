@@ -189,6 +189,7 @@ class Windows:
     def skip(self, tally: TallyEntry) -> None:
         # The header's tally is read before the entries, which may have a later one.
         if tally.incarnation == self._incarnation and tally.last_step + 1 >= self._tallied.stop:
+            self.shortfalls.note_tally()
             if tally.first_step > self._step:
                 self.end_step()
             self._torn = tally.id_kinds | (self._torn if tally.last_step in self._tallied else 0)
