@@ -110,7 +110,7 @@ def test_saved_samples_of_format_6_take_the_fresh_ones_meaning(launch, monkeypat
     job = launch()
     assert min(train(job, range(4, 24), FIVE)) == 0
     reservoir = job.nodes[0].buffer.reservoir
-    assert {block.shape for block in reservoir.blocks} == {("k", FIVE)} and not reservoir.reshaped_kinds
+    assert {block.shape for block in reservoir.walk()} == {("k", FIVE)} and not reservoir.reshaped_kinds
 
 
 def test_a_copy_in_the_originals_place_leaves_its_files(launch, tmp_path):
@@ -126,7 +126,7 @@ def test_nothing_outside_the_directory_goes_but_by_a_prune_that_spares_each_copy
 ):
     def record_of(run, folder):
         saves = read_record(run.directory)[0].past.saves
-        return prune._Record(folder, saves, may_be_open=run.directory.name in open_runs)
+        return prune._SavesOnRecord(folder, saves, may_be_open=run.directory.name in open_runs)
 
     open_runs = set()
     monkeypatch.setattr(prune, "_record_of", record_of)
