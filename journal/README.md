@@ -76,7 +76,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [replay-only-reads](replay-only-reads.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [many-boxes](many-boxes.md), [components-of-records](components-of-records.md), [slow-opening](slow-opening.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
+| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [small-rings](small-rings.md), [keep-rate-in-samples](keep-rate-in-samples.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [replay-only-reads](replay-only-reads.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [many-boxes](many-boxes.md), [components-of-records](components-of-records.md), [slow-opening](slow-opening.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
 | Gradients | [streamed-round](streamed-round.md), [unchecked-steps](unchecked-steps.md), [physical-units](physical-units.md), [frameworks-told](frameworks-told.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [gpu-pace](gpu-pace.md), [learning](learning.md), [stream-or-disk](stream-or-disk.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md), [round-end](round-end.md), [trainer-seconds](trainer-seconds.md), [late-mean](late-mean.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |

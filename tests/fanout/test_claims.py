@@ -27,7 +27,7 @@ from headrace.core.stored.records import (
     Unrecorded,
     unpack_rows,
 )
-from headrace.feeder.feeder import Feeder
+from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.outlets import Outlets, share_out, steer_ring
 from headrace.launch.rundir import create_run
 from headrace.producer.budget import Stopwatch
@@ -454,3 +454,15 @@ def test_a_run_that_takes_nothing_asks_for_nothing_until_it_is_back_and_loses_th
     assert node.receipts[-1].kept == SAMPLES
     fates = node.finish()[1]
     assert fates[25]["lagged"] >= 2 * (SAMPLES - SAMPLES // 8) and "keep_rate" not in fates[25]
+
+
+def test_puts_that_wait_for_a_stager_take_no_more_memory_than_the_rings_leave(monkeypatch):
+    monkeypatch.setattr("headrace.feeder.backlog.PUT_OBJECTS_BYTES", MB)
+    node = Node(0, steps_of_room=64, slots=1024)
+    run = node.attach()
+    run.feeder.ring_memory = RingMemory(total_bytes=0)  # which leaves the least, 8 MB
+    run.sends = False
+    node.advance(20)
+    assert not any(receipt.dropped for receipt in node.receipts)
+    fates = total(node.finish()[0])
+    assert fates["sent"] == 8 * SAMPLES and fates["ring_full"] == 31 * SAMPLES

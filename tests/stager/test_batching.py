@@ -1,5 +1,6 @@
 """Cutting batches by bytes and by cost, with samples whose sizes are log-normal."""
 
+import tracemalloc
 from random import Random
 from types import SimpleNamespace
 
@@ -202,3 +203,14 @@ def test_a_batch_is_due_just_after_the_others_unless_it_is_alone_untimed_or_exac
         assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == 0
         node.train(5, lambda samples, nbytes: TARGET_S / 2)
         assert node.batcher.within_s(node.session, 64, 64 * MEAN_BYTES) == pytest.approx(within_s)
+
+
+def test_a_block_of_short_ragged_samples_is_charged_for_its_index():
+    buffer, count = ReplayBuffer(Config(), Random(0), lambda *_: pytest.fail("nothing is dropped")), 100_000
+    data = np.zeros(count, LENGTH).view(np.uint8)
+    tracemalloc.start()
+    buffer.add(Span(PutId(0, 1, 0, "k", count), 0, count), Columns(SCHEMA, count, data), 1, 0.0)
+    taken_bytes = len(data) + tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert buffer.unseen_bytes == pytest.approx(taken_bytes, rel=0.05)
+    assert buffer.payload * buffer.unseen_bytes == pytest.approx(len(data))
