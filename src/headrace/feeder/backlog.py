@@ -15,6 +15,7 @@ from headrace.ring.reader import RingReader
 MIXED_PUTS = 64  # only the oldest compete, which bounds the work for each block
 
 PUT_OBJECTS_BYTES = 3072  # what the feeder and the ring's table keep of a put until it has been sent
+BURST_S = 2.0  # for which a step's puts may be over that room, so that a light load loses none
 
 MAX_CREDIT_BYTES = 32 << 20
 START_BYTES = 16 << 10
@@ -50,7 +51,8 @@ class Backlog:
 
     def add(self, put: HeldPut) -> None:
         """With no room for its objects, the latest put is dropped, as from a ring that is full."""
-        if PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) >= self.objects_room_bytes:
+        is_full = PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) >= self.objects_room_bytes
+        if is_full and (self._copies or self._puts[0].put_at < self._now() - BURST_S):
             return put.drop_unsent(Reason.RING_FULL)
         if not self.load:
             self._loaded_at = self._now()

@@ -17,7 +17,12 @@ from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.settings.config import MB, Config
-from headrace.core.settings.memory_budget import borrowing_bytes, share_bytes, simulation_bytes
+from headrace.core.settings.memory_budget import (
+    LEAST_BORROWED_BYTES,
+    borrowing_bytes,
+    share_bytes,
+    simulation_bytes,
+)
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
@@ -36,6 +41,7 @@ LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
 STALLED_S = 1.0  # without sending, for a run that loses samples as `lagged`
+PUTS_SHARE = 1 / 3  # of the memory that the rings leave, for the objects of puts that wait
 LOG_LAG_S = 5.0  # between two lines on what a run has lost as `lagged`
 
 
@@ -393,7 +399,8 @@ class Feeder:
             source.note_longest_block(last_chance=source.done)
         self._blocked_ms = max([self._blocked_ms, *(source.blocked_ms for source in self._sources)])
         self._bound_left_rings(now)
-        self._backlog.objects_room_bytes = self._room_to_borrow()
+        # The rest is for the records of the puts that are dropped, until those are durable.
+        self._backlog.objects_room_bytes = max(LEAST_BORROWED_BYTES, PUTS_SHARE * self._room_to_borrow())
         for source in [source for source in self._sources if source.done]:
             self._sources.pop(source)()
         running = [source for source in self._sources if not source.ended]
