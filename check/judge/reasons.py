@@ -67,7 +67,6 @@ class Causes:
         }
         self.rough_closings = rough_closings(ev)
         self.cut_short_until = max((end + 15 for _, end in self.rough_closings), default=0)
-        self._first_put_at = {put["by"]: put["t"] for put in reversed(ev.events["put"])}
         self._upsets: dict[str, list[tuple[float, float]]] = {}
 
     @cached_property
@@ -215,9 +214,6 @@ class Causes:
                 return "max_age_s" in self.ev.mix["settings"].get("drops", {})
             case "keep_rate" if put and self.ev.mix["attached"]:
                 return self._was_shedding(put) or self._was_upset(put)
-            case "keep_rate" if put:  # which its receipt calls kept, as its ring had yet to hear of a rate
-                is_new = put["t"] < self._first_put_at[put["by"]] + HEARD_S or self._was_upset(put)
-                return is_new and not put["dropped"] and self._was_shedding(put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return self._was_upset(put)
             case "ring_full" if put:  # which its receipt calls kept

@@ -264,13 +264,3 @@ def test_turns_for_slots_come_round_evenly_in_c(make_world):
         kept += [receipt.kept and step > 1 for receipt in receipts[: len(kept)]]
         drain()
     assert 2 <= min(kept) <= max(kept) <= min(kept) + 2
-
-
-def test_what_a_rank_put_before_it_knew_the_keep_rate_is_thinned_by_its_feeder():
-    rank, buffer = make_rank(MB)
-    assert rank.put(0, "a", {"x": np.ones(80)}).kept == 80
-    drain = Drain(buffer)
-    drain.source.steer(0.125, stopped=False)
-    assert rank.put(1, "a", {"x": np.ones(80)}).kept == 10
-    sent = [(block.span.put.step, len(block.span), block.chance) for block in drain.blocks()]
-    assert sorted(sent) == [(0, 10, 0.125), (1, 10, 0.125)]

@@ -152,8 +152,6 @@ class Checks:
         targets, spanning = self._site.scenario.targets or 1, self._site.spanning
         if spanning and spanning.judges(put_id, reason):
             return spanning.is_true(put_id, reason, self._truth)
-        if reason == "keep_rate" and put.met_no_rate:  # so its feeder applied that
-            return put.receipt.kept == put_id.count
         if reason in AT_THE_RANK:
             return bool(np.isin(indices, put.receipt.indices(reason)).all())
         if reason == "no_target":

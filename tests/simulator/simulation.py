@@ -129,7 +129,6 @@ class RankLoop:
             self._truth.ended_in[self._incarnation], self._incarnation = phase, put_id.incarnation
         self._truth.attempts[put_id.incarnation] = attempt_of(self._rank.writer._header, put_id.incarnation)
         self._truth.puts[put_id] = put = Put(receipt, self._process.now(), phase, self._stranded, columns)
-        put.met_no_rate = not any(source.reader.is_steered for source in self._sources.values())
         self._unstaged.append(put)
         self._ring_bell()
         return put

@@ -35,7 +35,6 @@ class Put:
     columns: list[tuple[bytes, list[int]]]  # in priority order, with where each sample starts
     staged: bool = False
     paired: bool = False
-    met_no_rate: bool = False  # no feeder had told its ring of a keep rate
     targets: list["Put"] = field(default_factory=list)  # those that have been put, with no step missing
 
 

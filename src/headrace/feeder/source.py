@@ -394,7 +394,7 @@ class RingSource:
         self._note_start(put.incarnation)
         self._note_beginning(put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
-        copied, share = entry.kept, reader.own_share(place, entry, [slot for slot, _ in chunks], weight)
+        copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         cells = particle_bytes = 0  # of its box, if the kind has a domain
         weights = None
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
@@ -421,7 +421,7 @@ class RingSource:
         self.demand.note(step, entry.put_at, max(0, samples), max(0, demand), (kind, weight))
         stored = dict(chunks)
         kept_at, lagged_to = partial(self._kept_at, put, recipe, entry, chunks, weights), 0
-        if share is None or share < entry.keep_share:  # another run wanted more, or the rank knew no rate
+        if share is None or share < entry.keep_share:  # another run wanted more
             entry, chunks = own_part(entry, chunks, share, kept_at)
         elif share > entry.keep_share and reader.was_stalled(place):  # so the rank did not copy for this run
             lagged_to = kept_at(share)

@@ -75,9 +75,6 @@ class RingReader:
         self.keep_rate, self.stopped = 1.0, False  # what this run asks for
         self.is_heard = True  # its keepers have spoken lately
         self.is_steered = False  # they have said what it asks for
-        self._unsteered_to = (
-            0  # the last serial that the rank may have put before it knew of a keep rate under 1
-        )
         self.is_stalled = False  # it loses samples for taking none, so they are not worth the rank's time
         self.joined = 0  # the last serial that is not this run's
         self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
@@ -196,19 +193,15 @@ class RingReader:
         entry = self._ring.load(*place)
         return entry if entry is not None and _sensible(entry) else None
 
-    def own_share(self, place: Place, put: PutEntry, chunk_slots: list[int], weight: float) -> float | None:
+    def own_share(self, place: Place, chunk_slots: list[int], weight: float) -> float | None:
         """The most of this put that this run wants, or None if it had stopped. Ask before `claim_count`.
 
-        The rank copied for the run that wants most, or all if it had yet to hear of a keep rate. The answer
-        is stored, so that an heir drops the same.
+        The rank copied for the run that wants most. The answer is stored, so that an heir drops the same.
         """
         for chunk_slot in chunk_slots if self._has_stale_marks(place) else ():
             self._marks.set(chunk_slot, ring.SENT, 0)
             self._marks.set(chunk_slot, ring.SENDER, 0)
-        is_shared = self.sharing is not None and self.sharing.is_shared
-        # One that was cut short stays as it is, since its receipt has given the reasons.
-        is_unsteered = place.serial <= self._unsteered_to and put.kept == put.wanted and not self.stopped
-        if (is_shared or is_unsteered) and not self._was_read(place):
+        if self.sharing and self.sharing.is_shared and not self._was_read(place):
             wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
             self._store_share(
                 place, STOPPED_SHARE if self.stopped else wanted + WAS_STALLED * self.is_stalled
@@ -391,8 +384,6 @@ class RingReader:
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:
-        if keep_rate < 1 and not (self.is_steered or self.predecessor):
-            self._unsteered_to = self.last_published + 1  # one may be under way
         self.keep_rate, self.stopped, self.is_heard, self.is_steered = keep_rate, stopped, True, True
         if self.sharing:
             return self.sharing.steer()
