@@ -2,7 +2,7 @@
 
 The leader is the root of the feeders' relay tree (`core/transfer/relay.py`). Their reports and event batches
 come up it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers'
-memory allows (`Throttle`), and what training could use within a few steps (horizon.py).
+memory allows (`Throttle`), in bytes; and what training could use within a few steps (horizon.py), in samples.
 """
 
 import logging
@@ -60,7 +60,9 @@ class Admission:
         self._horizon = Horizon(1.0, clock())
         if config.staging.stock == "steps":
             last = commit_log.log_state
-            self._horizon = Horizon(last.keep_rate, clock(), last.doubted_load, last.doubted_period_s)
+            self._horizon = Horizon(
+                last.keep_rate, clock(), last.doubted_load, last.doubted_period_s, last.doubted_s
+            )
         self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
@@ -283,7 +285,8 @@ class Admission:
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
             capacity = sum(status.samples.payload * status.samples.capacity for status in fed)
-            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
+            sample_flows = [(report.cycle_s, report.sample_demand) for report in reports]
+            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows), cycle_s(sample_flows))
             self.throttle.update(
                 self._clock(),
                 used_bytes=log_state.counts.get("used_bytes", 0),
@@ -303,7 +306,7 @@ class Admission:
                     Flows(
                         intake=sum(self.stocks.intakes.values()) + sum(s.samples.intake for s in away),
                         stock=sum(status.samples.stock for status in fed),
-                        demand=demand,
+                        demand=(1 - held_out) * sum(rate for _, rate in sample_flows),
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,
@@ -315,8 +318,9 @@ class Admission:
                         arrears_share=statistics.fmean([min(1.0, s.samples.arrears_share) for s in fed]),
                     ),
                 )
+            horizon = self._horizon
             self._writer.step(
-                SetKeepRate(self.keep_rate, self._horizon.doubted_load, self._horizon.known_period_s)
+                SetKeepRate(self.keep_rate, horizon.doubted_load, horizon.known_period_s, horizon.doubted_s)
             )
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
