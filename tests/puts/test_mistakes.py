@@ -102,18 +102,40 @@ def test_no_put_after_a_no_gives_a_sample_whatever_happens_in_between(node, decl
     assert all((array == 1).all() for *_, sample in feeders.samples for array in sample.values())
 
 
+def test_a_rank_may_ask_sixteen_steps_ahead(node):
+    out = node[1](TILES)
+    assert all(out.wants(step, KIND) for step in range(16))
+    for step in range(20):
+        assert out.wants(step + 16, KIND) and out.put(step, KIND, u=U).kept == 24
+
+
+@pytest.mark.parametrize("declared", [{}, {"tile": (1,), "domain": (100_000,)}])
+@pytest.mark.parametrize("opener", ["python", "c"])
+def test_the_weights_of_a_late_put_are_not_read(opener, declared, clients, tmp_path):
+    """The last one is wrong, so a rank that read them all would refuse the put."""
+    make_run(tmp_path, "ring_mb = 32\ndeadline_ms = 0.001")
+    open_rank = Producer if opener == "python" else partial(NativeProducer, clients.library)
+    (out, _), weight = with_ring(partial(open_rank, tmp_path, rank=0)), np.full(100_000, 2.0)
+    out.declare(KIND, max_weight=8, **declared)
+    weight[-1] = np.nan
+    for step in range(1 if declared else 12):
+        receipt = out.put(step // 12, KIND, u=np.zeros(len(weight), "f4"), weight=weight)
+        assert receipt.dropped == {"deadline": len(weight)}
+    at_once([out.close])
+
+
 def test_an_answer_is_kept_and_a_put_with_none_is_refused(node):
     feeders, out = node[0], node[1](TILES)
     assert out.wants(0, KIND) and out.put(0, KIND, u=U).kept == 24
     feeders.keep_rate = 0.0
     feeders.run(1)
-    assert not any(out.wants(step, KIND) for step in range(1, 18))
+    assert not any(out.wants(step, KIND) for step in range(1, 19))
     feeders.keep_rate = 1.0
     feeders.run(1)
     with pytest.raises(ValueError, match="Ask `wants` about step 1 "):
         out.put(1, KIND, u=U)
     assert not out.wants(2, KIND) and out.put(2, KIND, u=U).dropped == {"keep_rate": 24}
-    assert out.wants(18, KIND) and out.put(18, KIND, u=U).kept == 24
+    assert out.wants(19, KIND) and out.put(19, KIND, u=U).kept == 24
     assert out.wants(2, KIND) and out.put(2, KIND, u=U).kept == 24
 
 

@@ -43,6 +43,17 @@ def test_every_burst_is_kept_with_its_target_and_each_tile_stands_for_itself():
     assert list(stand_for.values()) == pytest.approx([10 * 1600] * 10, rel=0.12)
 
 
+@pytest.mark.parametrize("form", [np.asfortranarray, lambda weights: weights.ravel().tolist()])
+def test_weights_that_are_read_in_slices_reach_their_samples(form, monkeypatch):
+    monkeypatch.setattr("headrace.producer.weights.SLICE_WEIGHTS", 7)
+    weights = form(bursts(0, (20, 20)))
+    shape, feeders = np.shape(weights), Feeders(1)
+    rank = feeders.rank(0, 0, tile=(1,) * len(shape), max_weight=64)
+    rank.put(0, KIND, {"u": np.zeros(shape), "weight": weights})
+    feeders.run(1)
+    assert {at: weight for _, at, _, weight, _ in feeders.samples} == dict(np.ndenumerate(weights))
+
+
 @pytest.mark.parametrize("asks", [False, True])
 def test_a_run_that_wants_less_than_another_has_true_chances(asks):
     feeders, steps = Feeders(1), 400

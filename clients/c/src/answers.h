@@ -2,7 +2,7 @@
 #pragma once
 #include "headrace.h"
 
-enum { REMEMBERED = 16, PHASES = 64 };
+enum { MOST_AHEAD = 16, REMEMBERED = MOST_AHEAD + 1, PHASES = 64 };
 
 typedef struct {
     int64_t step;

@@ -97,15 +97,27 @@ static headrace_status find_answer(Put *put) {
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Ask `wants` about step %ld of the kind '%s' before its put, and at most %d steps ahead: it was "
                    "asked about other steps, so these arrays may be stale.",
-                   put->entry.step, kind->name, REMEMBERED);
+                   put->entry.step, kind->name, MOST_AHEAD);
 }
 
+/* As Rank._weighing_until in producer/rank.py, where that is -inf. */
+static bool will_lose_draw(const Rank *rank, const Put *put) {
+    const KindDraws *draws = &put->kind->draws;
+    return put->earlier_puts && !draws->is_common && draws->now.share < 1 &&
+           hr_draw_put(&rank->draws, draws, put->entry.step, put->entry.box, rank->budget.puts) > draws->now.share;
+}
+
+/* Once its box is known. */
 static headrace_status weigh(const Rank *rank, Put *put) {
     if (!put->kind->declared.max_weight || !put->entry.samples) return HEADRACE_OK;
     if (is_stale(put) || (rank->gathering.is_late && put->weights.given.ndim)) put->weights.given.name = NULL;
     put->room_bytes += hr_aligned(put->entry.samples);
-    return hr_weigh(&put->weights, &put->fields, &put->kind->declared, put->origin, put->entry.step,
-                    put->entry.samples);
+    bool loses = will_lose_draw(rank, put), gives_way = !put->is_first && !is_followed(&put->kind->declared);
+    double until = loses ? 0 : put->stop_at - (gives_way ? rank->chains.due.seconds : 0);
+    TRY(hr_weigh(&put->weights, &put->fields, &put->kind->declared, put->origin, put->entry.step, put->entry.samples,
+                 until));
+    if (put->weights.is_unread && !loses) put->stop_at = 0;
+    return HEADRACE_OK;
 }
 
 static headrace_status check_count(const Put *put) {
@@ -182,10 +194,10 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     }
     TRY(check_origin(put));
     TRY(check_count(put));
-    TRY(weigh(rank, put));
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
     TRY(find_box(put, rank->gathering.box));
+    TRY(weigh(rank, put));
     if (!is_known && (!rank->gathering.is_late || !kind->schema))
         TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
     if (hash) *outline = (Outline){hash, put->entry.samples, put->fields.bytes, put->room_bytes};
@@ -357,7 +369,7 @@ static double copy_whole(Rank *rank, Put *put) {
     if (!keep && !put->is_target) return 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
     writer->takes_last = is_paired && !put->is_target && bytes > writer->most_bytes / FEW_COPIES;
-    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, put->weights.classes,
+    double done = hr_copy_whole(writer, &put->fields, &put->kind->declared, put->origin, &put->weights,
                                 &put->entry, keep, put->stop_at);
     writer->takes_last = false;
     if (writer->chunk_count && is_paired)
@@ -376,7 +388,7 @@ static double copy_box(Rank *rank, Put *put, bool is_stopped) {
         if (may_fit && put->stop_at) {
             /* Boxes that wait for other nodes may take half of the room. */
             hr_grow(writer, 2 * writer->extents.in_use + STEPS_OF_ROOM * put->room_bytes);
-            done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, put->weights.classes, &put->entry,
+            done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, &put->weights, &put->entry,
                                  put->allowed, put->stop_at);
             hr_finish_copying();
         } else {

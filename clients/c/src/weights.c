@@ -6,7 +6,10 @@
 
 #include "domain.h"
 #include "status.h"
+#include "stopwatch.h"
 #include "whole.h"
+
+enum { FEW_WEIGHTS = 256, SLICE_WEIGHTS = 1 << 15 }; /* as in producer/weights.py */
 
 headrace_status hr_split_weight(Weights *weights, const headrace_field **given, int *count) {
     if (!*given || *count < 1) return HEADRACE_OK;
@@ -34,16 +37,32 @@ static double number_at(const char *at, char kind, int64_t bytes) {
     return kind == 'u' ? (double)number.bits : (double)((int64_t)(number.bits << unused) >> unused);
 }
 
+static headrace_status find_class(double weight, int64_t max_weight, uint8_t *class) {
+    if (!isgreaterequal(weight, 1)) /* which does not trap at a NaN */
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give each `weight` as 1 or more, not %g: 1 is an ordinary sample's.",
+                       weight);
+    uint8_t found = 0;
+    while (1 << found < MIN(weight, (double)max_weight)) found++;
+    *class = found;
+    return HEADRACE_OK;
+}
+
+static headrace_status weigh_alike(Weights *weights, uint8_t class, bool is_unread) {
+    free(weights->classes);
+    weights->classes = NULL;
+    memset(weights->counts, 0, sizeof weights->counts);
+    weights->counts[weights->only_class = class] = weights->samples;
+    weights->is_unread = is_unread;
+    return HEADRACE_OK;
+}
+
 headrace_status hr_weigh(Weights *weights, const Fields *fields, const headrace_declaration *declared,
-                         const int64_t *origin, int64_t step, int64_t samples) {
+                         const int64_t *origin, int64_t step, int64_t samples, double until) {
     if (samples > MAX_WEIGHED)
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Put at most %d samples with weights at once: declare a larger `tile` or `bunch`.", MAX_WEIGHED);
-    if (!(weights->classes = calloc((size_t)samples, 1))) return hr_no_memory();
-    if (!weights->given.name) {
-        weights->counts[0] = samples;
-        return HEADRACE_OK;
-    }
+    weights->samples = samples;
+    if (!weights->given.name) return weigh_alike(weights, 0, false);
     Field field = {.given = weights->given};
     const headrace_field *given = &field.given;
     TRY(hr_check_field(&field, 0));
@@ -64,13 +83,16 @@ headrace_status hr_weigh(Weights *weights, const Fields *fields, const headrace_
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Give `weight` as one real number, or as one for each %s, with an axis for each that is cut.",
                        hr_has_domain(declared) ? "tile of the domain" : "sample");
+    uint8_t class = 0;
+    if (!given->ndim) {
+        TRY(find_class(number_at(at, given->dtype[1], field.item_bytes), declared->max_weight, &class));
+        return weigh_alike(weights, class, false);
+    }
     for (int64_t index = 0; index < samples; index++) {
-        double weight = number_at(at, given->dtype[1], field.item_bytes);
-        if (!isgreaterequal(weight, 1)) /* which does not trap at a NaN */
-            return hr_fail(HEADRACE_BAD_ARGUMENT, "Give each `weight` as 1 or more, not %g: 1 is an ordinary sample's.",
-                           weight);
-        uint8_t class = 0;
-        while (1 << class < MIN(weight, (double)declared->max_weight)) class++;
+        if (!(index % SLICE_WEIGHTS) && samples > FEW_WEIGHTS && hr_own_now_s() >= until)
+            return weigh_alike(weights, 0, true);
+        if (!index && !(weights->classes = malloc((size_t)samples))) return hr_no_memory();
+        TRY(find_class(number_at(at, given->dtype[1], field.item_bytes), declared->max_weight, &class));
         weights->counts[weights->classes[index] = class]++;
         for (int axis = axes - 1; axis >= 0 && index + 1 < samples; axis--) {
             bool wraps = ++place[axis] == own[axis];
@@ -82,13 +104,18 @@ headrace_status hr_weigh(Weights *weights, const Fields *fields, const headrace_
     return HEADRACE_OK;
 }
 
+void hr_write_classes(const Weights *weights, char *to) {
+    if (weights->classes) memcpy(to, weights->classes, (size_t)weights->samples);
+    else memset(to, weights->only_class, (size_t)weights->samples);
+}
+
 static int64_t kept_of(int64_t samples, double share, double gate, double dither) {
     volatile double expected = MIN(1, share) / gate * (double)samples; /* or it might be fused with the sum */
     return MIN(samples, (int64_t)(expected + dither));
 }
 
 int64_t hr_kept(const Weights *weights, int64_t samples, double share, double gate, double dither) {
-    if (!weights->classes) return kept_of(samples, share, gate, dither);
+    if (!weights->samples) return kept_of(samples, share, gate, dither);
     int64_t kept = 0;
     for (int class = 0; class < CLASSES; class++)
         kept += kept_of(weights->counts[class], share * (1 << class), gate, dither);
@@ -96,7 +123,7 @@ int64_t hr_kept(const Weights *weights, int64_t samples, double share, double ga
 }
 
 double hr_mean_share(const Weights *weights, int64_t samples, double share) {
-    if (!weights->classes) return share;
+    if (!weights->samples) return share;
     double kept = 0;
     for (int class = 0; class < CLASSES; class++) kept += MIN(1, share * (1 << class)) * (double)weights->counts[class];
     return kept / (double)samples;

@@ -279,9 +279,9 @@ static void *write_placing(char *chunk, const Fields *fields, const headrace_dec
 }
 
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
-                     const int64_t *origin, const uint8_t *classes, PutEntry *entry, int64_t keep, double stop_at) {
+                     const int64_t *origin, const Weights *weights, PutEntry *entry, int64_t keep, double stop_at) {
     const Field *end = fields->scalars;
-    int64_t bytes = hr_whole_bytes(fields, declared) + (classes ? round_up(entry->samples, ALIGNMENT) : 0);
+    int64_t bytes = hr_whole_bytes(fields, declared) + round_up(weights->samples, ALIGNMENT);
     int64_t values_at = head_bytes(fields, declared), at = values_at;
     char *chunk = hr_add_chunk(writer, 0, keep, bytes);
     if (!chunk) {
@@ -308,7 +308,7 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
         if (!given->ndim) once.to = mempcpy(once.to, given->data, (size_t)field->item_bytes);
         else if (field->bytes) hr_copy(&once, given->data, given->shape[0], field->strides[0], &field->row_route);
     }
-    if (classes) memcpy(chunk + at, classes, (size_t)entry->samples);
+    hr_write_classes(weights, chunk + at);
     entry->kept = keep;
     return 1;
 }

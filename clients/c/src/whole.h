@@ -3,6 +3,7 @@
  */
 #pragma once
 #include "fields.h"
+#include "weights.h"
 #include "writer.h"
 
 /* How many axes the feeder cuts: 0 if the rank makes the samples itself. */
@@ -23,9 +24,9 @@ headrace_status hr_check_axes(const Fields *fields, const headrace_declaration *
 int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared);
 
 /* Adds one chunk for `keep` samples, or none, and fills in `kept` or else `cut_reason`. Returns the share of the
- * copy that was made. `classes` is NULL unless the samples have weights. */
+ * copy that was made. */
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
-                     const int64_t *origin, const uint8_t *classes, PutEntry *entry, int64_t keep, double stop_at);
+                     const int64_t *origin, const Weights *weights, PutEntry *entry, int64_t keep, double stop_at);
 
 /* For a box that is not copied: adds a chunk of no priorities with its sizes and origin, if there is room. */
 void hr_copy_placing(Writer *writer, const Fields *fields, const headrace_declaration *declared,

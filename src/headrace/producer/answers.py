@@ -19,7 +19,8 @@ from headrace.producer.spanning import MARGIN, as_float32
 from headrace.ring import anchors
 from headrace.ring.declaration import Cut
 
-REMEMBERED = 16  # answers for a kind
+MOST_AHEAD = 16  # steps
+REMEMBERED = MOST_AHEAD + 1  # answers for a kind, with the present step's
 PHASES = 64  # of `target_after`. Beyond so many, a few more steps are wanted than need be.
 
 
@@ -71,6 +72,6 @@ class KindAnswers:
         if (answer := self.by_step.get(step)) is None:
             raise ValueError(
                 f"Ask `wants` about step {step} of the kind {kind!r} before its put, and at most "
-                f"{REMEMBERED} steps ahead: it was asked about other steps, so these arrays may be stale."
+                f"{MOST_AHEAD} steps ahead: it was asked about other steps, so these arrays may be stale."
             )
         return answer

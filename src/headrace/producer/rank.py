@@ -14,8 +14,6 @@ from functools import partial
 from random import Random
 from typing import Any
 
-import numpy as np
-
 from headrace.core.extents import aligned
 from headrace.core.host import new_id
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
@@ -33,7 +31,7 @@ from headrace.producer.outline import Outline, has_plain_origin
 from headrace.producer.receipt import RING_FULL, Put, Receipt
 from headrace.producer.room import FIRST_PUTS, RingRoom
 from headrace.producer.share import burst_bytes
-from headrace.producer.weights import classes_of
+from headrace.producer.weights import weigh
 from headrace.producer.whole import Whole, place_box, split_origin
 from headrace.ring import layout as ring
 from headrace.ring.anchors import common_draw
@@ -136,10 +134,9 @@ class Rank:
             kind, fields, box, is_read = self.arguments.check(step, kind, values, layout, began, is_first)
             counts: Sequence[int] = ()  # of its samples, by class
             if extras.weight is not None and isinstance(fields, Whole) and fields.count:
-                fields.weigh(
-                    classes := classes_of(fields.cut, extras.weight, fields.origin, fields.sizes, step)
-                )
-                counts = np.bincount(classes).tolist()
+                until = self._weighing_until(step, kind, box, began, is_first)
+                counts, is_weighed = self._weigh(fields, extras.weight, step, until if is_read else -math.inf)
+                is_read &= is_weighed or until == -math.inf
             known = self.kinds.learn(kind, fields.schema)
         except (ValueError, TypeError):
             self._note_refusal(step, kind, is_again)
@@ -176,6 +173,21 @@ class Rank:
                 self.budget.brief_puts + 1,
             )
         return receipt
+
+    def _weighing_until(self, step: int, kind: str, box: int, began: float, is_first: bool) -> float:
+        """-inf for a put that will lose its draw. It may yet be copied as a target, which has no weights."""
+        if is_first or (draws := self.draws.present.get(kind)) is None or draws.is_common:
+            return self.arguments.stop_at
+        if draws.share < 1 and draws.draw(step, box, self.budget.puts) >= draws.share:
+            return -math.inf
+        return began + self._spare_s(is_target=self._room.chains.awaits((kind, box)))
+
+    def _weigh(self, whole: Whole, weight: Any, step: int, until: float) -> tuple[list[int], bool]:
+        classes, counts, is_read = weigh(
+            whole.cut, weight, whole.origin, whole.sizes, step, lambda: self.stopwatch.own_now() >= until
+        )
+        whole.weigh(classes)
+        return counts, is_read
 
     def _repeats_refused(self, step: int, kind: str | None) -> bool:
         if not (self.arguments.part and step == self.step):
@@ -325,7 +337,7 @@ class Rank:
             return None
         counts: Sequence[int] = ()
         if extras.weight is not None and draws.cut and outline.samples:
-            counts = np.bincount(classes_of(draws.cut, extras.weight, (), outline.sizes, step)).tolist()
+            counts = weigh(draws.cut, extras.weight, (), outline.sizes, step).counts
 
         writer.begin()
         first, samples = draws.samples, outline.samples
@@ -380,7 +392,7 @@ class Rank:
         if not nbytes or samples > MAX_COUNT - first:
             return None
         if extras.weight is not None and samples:
-            classes_of(cut, extras.weight, origin, outline.sizes, step)  # which raises if they are wrong
+            weigh(cut, extras.weight, origin, outline.sizes, step)  # which raises if they are wrong
         writer.begin()
         self.arguments.boxes.update((name, self.arguments.part))
         id, keep_share = (

@@ -9,7 +9,7 @@ copy and one receipt. journal/weights.md has the other designs.
 from collections.abc import Sequence
 
 MAX_WEIGHT = 1024
-MAX_WEIGHED = 1 << 22  # samples of a put: the rank reads their weights without a look at the clock
+MAX_WEIGHED = 1 << 22  # samples of a put: a feeder sorts them into their classes at once
 WEIGHT = "weight"  # the put's argument
 
 
