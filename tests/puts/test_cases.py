@@ -128,3 +128,10 @@ def test_each_sample_is_exact_and_has_its_true_chance(name, client, clients, tmp
     if is_in_boxes:
         openers = [partial(in_boxes, opener, case) for opener in openers]
     play(case, config, openers[client == "python" :], is_reversed=client == "fortran")
+
+
+@pytest.mark.parametrize("name", [name for name, case in CASES.items() if case["domain"] and not case.asks])
+def test_a_put_that_is_joined_in_parts_gives_the_same(name, tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_START", "1")
+    monkeypatch.setattr("headrace.feeder.assembly.BOOKKEEPING_BYTES", 2000)
+    play(CASES[name], make_run(tmp_path), [partial(Producer, tmp_path)])

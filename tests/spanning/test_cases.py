@@ -33,6 +33,7 @@ def test_it_is_the_same_in_many_slabs_and_pages_and_without_c(name, monkeypatch)
     monkeypatch.setattr("headrace.feeder.joiner.SLAB_BYTES", 200)
     monkeypatch.setattr("headrace.feeder.lender.PAGE_BYTES", 100)
     monkeypatch.setattr("headrace.feeder.spanning.ROOM_BYTES", 100)
+    monkeypatch.setattr("headrace.feeder.assembly.BOOKKEEPING_BYTES", 3000)
     monkeypatch.setattr("headrace.core.native.tiles._native", None)
     play_through(replace(CASES[name], steps=(0, 1)))
 

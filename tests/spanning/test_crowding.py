@@ -4,6 +4,7 @@ import pytest
 
 from headrace.core.settings.config import MB, Config, SimulationSettings
 from headrace.core.settings.memory_budget import LEAST_BORROWED_BYTES, PROCESS_BYTES
+from headrace.feeder import lender
 from headrace.feeder.borrower import MOST_QUEUED
 from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.spanning import BEGUN_AT_ONCE
@@ -77,6 +78,53 @@ def test_a_put_that_cannot_be_joined_within_the_stated_memory_is_dropped_with_a_
     play.steps(range(10))
     assert play.finish() == {"piece_dropped": 9, "no_target": 1}
     assert play.nodes.sentences and all("raise simulation.memory_mb" in s for s in play.nodes.sentences)
+
+
+SMALL_TILES = Case(
+    {"domain": (32, 32), "tile": (1, 1), "halo": (2, 2), "edge": "repeat", **PAIR}, (2, 1), ranks=2, nodes=2
+)
+
+
+def test_a_put_that_is_too_large_for_the_stated_memory_is_joined_in_parts():
+    play = Play(SMALL_TILES, STATED)
+    for feeder in play.nodes.feeders:
+        feeder.spanning.room_bytes, feeder.is_sending = lambda: 20_000, False
+    play.steps(range(3), 1.0)
+    for feeder in play.nodes.feeders:
+        assert 0 < feeder.spanning._borrowed_bytes <= 20_000
+        feeder.is_sending = True
+    assert play.finish() == {"sent": 2 * 1024, "no_target": 1024} and not play.nodes.sentences
+
+
+def test_no_request_grows_with_a_puts_tiles_and_an_heir_goes_on_between_two_parts(monkeypatch):
+    monkeypatch.setattr("headrace.feeder.assembly.BOOKKEEPING_BYTES", 20_000)
+    asked, pages_for = [], lender.pages_for
+    monkeypatch.setattr(
+        lender, "pages_for", lambda *args: asked.append(len(args[1].corners) // 16) or pages_for(*args)
+    )
+    play = Play(SMALL_TILES)
+    play.steps(range(2), 0.0)
+    while not play.nodes.delivered:
+        play.nodes.run(0.001)
+    assert sum(map(len, play.nodes.delivered.values())) < 512
+    for node in range(2):
+        play.nodes.replace_feeder(node)
+    assert play.finish() == {"sent": 1024, "no_target": 1024} and max(asked) < 20
+
+
+@pytest.mark.parametrize(("step_s", "steps_of_room"), [(0.2, 14), (20.0, 5)])
+def test_a_backlog_of_boxes_does_not_feed_its_rings_growth(step_s, steps_of_room, monkeypatch):
+    monkeypatch.setattr("headrace.producer.rank.MIN_CAPACITY_BYTES", 0)
+    play_time = [0.0]
+    play = Play(FIELD, ring_bytes=16 * MB, now=lambda: play_time[0])
+    for feeder in play.nodes.feeders:
+        feeder.is_sending = False
+    play.put(0)
+    step_bytes = play.ranks[0].writer.extents.in_use
+    for step in range(1, 100):
+        play_time[0] += step_s
+        play.put(step)
+    assert 3 * step_bytes <= play.ranks[0].writer.extents.capacity <= steps_of_room * step_bytes
 
 
 def test_with_no_stated_memory_one_put_at_a_time_is_joined():

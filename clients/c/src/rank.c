@@ -386,8 +386,9 @@ static double copy_box(Rank *rank, Put *put, bool is_stopped) {
     if (!is_stopped && !is_stale(put) && kind->spanning.is_awaited) {
         bool may_fit = hr_may_fit(&kind->draws, size_of(put), writer);
         if (may_fit && put->stop_at) {
-            /* Boxes that wait for other nodes may take half of the room. */
-            hr_grow(writer, 2 * writer->extents.in_use + STEPS_OF_ROOM * put->room_bytes);
+            int64_t bytes = put->room_bytes, span = kind->draws.later_steps * kind->declared.target_after;
+            int64_t recent = hr_add_to_spell(&rank->spells, put->entry.step, span, bytes, put->entry.put_at);
+            hr_grow(writer, MIN(2 * writer->extents.in_use + STEPS_OF_ROOM * bytes, recent + bytes));
             done = hr_copy_whole(writer, &put->fields, &kind->declared, put->origin, &put->weights, &put->entry,
                                  put->allowed, put->stop_at);
             hr_finish_copying();

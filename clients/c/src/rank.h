@@ -17,6 +17,7 @@ typedef struct {
     Budget budget;
     Draws draws;
     Chains chains;
+    Spells spells;
     bool was_brief; /* the latest put copied nothing, and came after many others of its step */
     int64_t step, step_bytes;
     int64_t asked;      /* how many draws headrace_wants has made */

@@ -8,6 +8,7 @@
 #include "status.h"
 
 #define MOST_SLOTS 0.75 /* of a ring's, for one window */
+#define LENT_S 1.0
 #define NEGLIGIBLE 1e-100 /* beside 1. An underflow would trap, if the simulation asks. */
 
 double hr_common_draw(uint64_t seed, int64_t member, const char *kind, int64_t step) {
@@ -34,6 +35,16 @@ double hr_root(double number, int64_t degree) {
         if (next >= guess) break;
     }
     return guess;
+}
+
+int64_t hr_add_to_spell(Spells *spells, int64_t step, int64_t span, int64_t bytes, double now) {
+    spells->span = MAX(spells->span, span);
+    if (step >= spells->first_step && step - spells->first_step <= spells->span && spells->bytes)
+        spells->window_at = now;
+    else if (!spells->bytes || step < spells->first_step || now >= spells->window_at + LENT_S)
+        *spells = (Spells){.first_step = step, .span = spells->span, .window_at = now, .last_bytes = spells->bytes};
+    spells->bytes = MIN(MAX_PUT_BYTES, spells->bytes + bytes);
+    return spells->last_bytes + spells->bytes;
 }
 
 headrace_status hr_prepare_spanning(Spanning *kind, const Settings *settings, const char *name) {

@@ -20,6 +20,16 @@ typedef struct {
     int64_t first_step;
 } Spanning;
 
+/* Of all a rank's kinds with a domain. */
+typedef struct {
+    int64_t first_step, span;
+    double window_at;
+    int64_t bytes, last_bytes;
+} Spells;
+
+/* For a box that is about to be copied. Returns the bytes of this spell and the last. */
+int64_t hr_add_to_spell(Spells *spells, int64_t step, int64_t span, int64_t bytes, double now);
+
 /* Before each put. It is all that can fail, and changes nothing else. */
 headrace_status hr_prepare_spanning(Spanning *kind, const Settings *settings, const char *name);
 

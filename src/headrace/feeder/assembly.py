@@ -1,6 +1,7 @@
 """One put's kept tiles while their pieces are gathered. They are sent all together, or not at all.
 
-Dropping only the tiles at a seam would be a bias in space.
+Dropping only the tiles at a seam would be a bias in space. A put of very many tiles has one assembly after
+another, each for a stretch of its priorities. Those are spread over all of its box, like any that are kept.
 """
 
 import math
@@ -29,7 +30,9 @@ from headrace.feeder.pieces import TilePiece, parts_of, shape_of, touching
 from headrace.feeder.windows import WholeCopy
 
 FIRST_PAUSE_S = 0.01
-WORDS_A_TILE = 5  # in each step: its missing cells, its signature, and a part, which has three more an axis
+BOOKKEEPING_BYTES = 16 << 20  # of one assembly, which bounds its requests and the time to lay it out as well
+WORDS_A_PART = 5  # with its tile's missing cells and signature. It has three more an axis.
+COPIES = 2  # of a part: its box's and the joiner's. One step's have as many again while they are sorted.
 
 
 class PutAssembly:
@@ -41,6 +44,7 @@ class PutAssembly:
         self.refusal: Reason | None = None  # why it can never be whole
         self.sentence = ""  # about that, if the user must mend something
         self.is_over = False  # it has been dropped, or is in the backlog
+        self.most_tiles = held.unsent  # fewer, once more have not fitted in the node's memory
         self.room_bytes = 0  # that it has been granted, for what it borrows
         self.heard_at = 0.0  # its last new piece, by the clock of spanning.py
         self.asking: set[str] = set()  # the lenders that have yet to answer
@@ -60,6 +64,21 @@ class PutAssembly:
         self._signatures: dict[int, np.ndarray[tuple[int], np.dtype[np.uint64]]] = {}  # likewise
         self._missing_cells = 0
 
+    def afresh(self, most_tiles: int) -> "PutAssembly":
+        """For the put's unsent tiles. An answer to this one must not be taken for one to that."""
+        assembly = PutAssembly(self.loans, self.first, self.held, self.box, self.share)
+        assembly.most_tiles = most_tiles
+        return assembly
+
+    def priorities_within(self, room_bytes: float) -> range:
+        """The put's next, as far as it can keep track of them in that room. At least one."""
+        tiles = int(min(room_bytes, BOOKKEEPING_BYTES)) // self._bookkeeping_bytes(1, len(self.steps))
+        return self.held.priorities[: max(1, min(tiles, self.most_tiles))]
+
+    def _bookkeeping_bytes(self, tiles: int, parts: int) -> int:
+        part_bytes = 8 * COPIES * (WORDS_A_PART + 3 * self._cut.axes)
+        return 8 * self._cut.axes * tiles + part_bytes * (parts + parts // len(self.steps))
+
     def begin(self, corners: Indices) -> None:
         padded, self.corners = self._cut.padded_tile, corners
         for step in self.steps:
@@ -76,8 +95,9 @@ class PutAssembly:
         """For the cells that it still lacks, for joining one sample, and for keeping track of its tiles."""
         cells = max(0, self._missing_cells) + len(self.steps) * math.prod(self._cut.padded_tile)
         cells_bytes = cells * self.first.recipe.cell_bytes // self._cut.cube_cells
-        tile_bytes = 8 * (WORDS_A_TILE + 3 * self._cut.axes)
-        return cells_bytes + self.corners.nbytes + tile_bytes * len(self.corners) * len(self.steps)
+        parts = sum(len(box.parts.rows) for boxes in self._boxes.values() for box in boxes)
+        tiles = len(self.corners)
+        return cells_bytes + self._bookkeeping_bytes(tiles, max(parts, tiles * len(self.steps)))
 
     def take_local(self) -> bool:
         """Takes what the node's own ranks have put. Returns whether anything was new."""
@@ -252,4 +272,4 @@ class PutAssembly:
 
     def forget_pieces(self) -> None:
         self._boxes, self._patches, self._missing, self._signatures, self._have = {}, {}, {}, {}, set()
-        self._particles = []
+        self._particles, self.corners = [], self.corners[:0].copy()

@@ -66,9 +66,10 @@ class Backlog:
         put = self._unfinished or self._puts[bisect_right(ends, point * ends[-1])]
         self.load -= _load(put)
         outgoing = put.cut(sizes[put])
-        self.load += _load(put)
         self._unfinished = put if put.in_mid_cut else None
-        if not put.unsent:
+        if put.is_ready:
+            self.load += _load(put)
+        else:
             self._puts.remove(put)
             del sizes[put]
         return outgoing
@@ -102,7 +103,7 @@ class Backlog:
             if self.copies_load + _load(put) > most_bytes:
                 dropped += put.unsent
                 put.drop_unsent(Reason.LAGGED)
-            while put.unsent:
+            while put.is_ready:
                 if copy := put.cut(block_samples(put.kept, put.kept_bytes, trainers, self.affordable_bytes)):
                     copy.parts = [part.copy() for part in copy.parts]
                     put.unpin(copy)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns
-from headrace.core.samples import Permutation, PutId, Span
+from headrace.core.samples import MAX_COUNT, Permutation, PutId, Span
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.records import Doubted, Held, Reason
 from headrace.feeder.particles import MeshCutter, ParticleCutter, StrayParticle
@@ -97,6 +97,8 @@ class HeldPut:
         self._all_taken = True
         self.is_in_ring = True  # see `leave_ring`
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
+        self._ready_to = MAX_COUNT  # the first priority that its cutter lacks
+        self._on_part_cut: Callable[[], None] = lambda: None
         event_buffer.counts["holding"] += self.kept
 
     @property
@@ -110,6 +112,15 @@ class HeldPut:
     def cut_with(self, cutter: MeshCutter) -> None:
         """For a whole put, which has one chunk."""
         self._chunks[0].columns = cutter
+
+    def stop_before(self, priority: int, on_part_cut: Callable[[], None]) -> None:
+        """Its cutter ends there. If more is unsent, it then leaves the backlog until it has another."""
+        self._ready_to, self._on_part_cut = priority, on_part_cut
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether a block can be cut."""
+        return bool(self.unsent) and self._chunks[0].sent < self._ready_to
 
     def leave_ring(self) -> None:
         """For a whole put, before its chunk is given back. To an heir, all of it has then been sent."""
@@ -142,7 +153,7 @@ class HeldPut:
                 self._drop_chunk(Reason.CORRUPT)
                 return None
         weight, stop = self.order.class_at(chunk.sent) if self.order else (1, entry.hi)
-        left, first = min(stop, entry.hi) - chunk.sent, chunk.sent - entry.lo
+        left, first = min(stop, entry.hi, self._ready_to) - chunk.sent, chunk.sent - entry.lo
         blocks = -(-left // samples)
         count = -(-left // blocks)
         if chunk.whole:  # cutting copies, so it should not have to be done twice
@@ -166,7 +177,11 @@ class HeldPut:
                 break
             count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
         chunk.pins += 1
-        return OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight)
+        outgoing = OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight)
+        if self.unsent and not self.is_ready:
+            chunk.columns = None
+            self._on_part_cut()
+        return outgoing
 
     def tell_of_unmatched(self, unmatched: int, rows: int, where: str, fix: str) -> None:
         """The ledger counts samples, and calls these used. So only this shows that some rows are not."""

@@ -5,8 +5,8 @@ last target, its feeder gathers the pieces (assembly.py): from its own rings, an
 leader's atlas names (borrower.py, lender.py). The put then joins the backlog, and leaves as ordinary blocks.
 Nothing is marked as sent before that, so a feeder that inherits the rings simply starts again.
 
-Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds
-keep that finite. A feeder borrows ROOM_BYTES and one put's worth at most, and only what the node's memory has
+Boxes stay on loan (loans.py) until the *mark* says that nobody needs them (core/census.py). Three bounds keep
+that finite. A feeder borrows ROOM_BYTES and one assembly's worth at most, and only what the node's memory has
 room for. It gives a put up if no new piece comes for the whole patience, though all ranks have left its steps
 and it has had its turn to ask. And boxes that only other nodes can want take at most half of a ring, once
 they have waited for half the patience. The patience does not run while the leader is not heard, since the
@@ -145,9 +145,8 @@ class Spanning:
             lent.hold()
         loans.add(ring, BoxLoan(put.step, lent, arrays, nbytes, entry.odds, self._host.now()), box, cells)
         if held:
-            self._assemblies[copy] = assembly = PutAssembly(loans, copy, held, box or (), entry.keep_share)
+            self._keep(assembly := PutAssembly(loans, copy, held, box or (), entry.keep_share))
             assembly.refusal = None if nbytes else Reason.CORRUPT
-            copy.on_released = partial(self._release, assembly)
         self._tick_in(0)
 
     def gather(self, first: WholeCopy) -> None:
@@ -381,6 +380,8 @@ class Spanning:
             needed, room = assembly.needed_bytes, self.room_bytes()
             # Unless the user has stated the memory, one put may always go.
             if needed > room and self._config.simulation.memory_mb:
+                if len(assembly.corners) > 1:
+                    return self._go_on(self._due.popleft(), len(assembly.corners) // 2)
                 assembly.sentence = _too_large(assembly.first.put.kind, needed, room)
                 self._refuse(assembly, Reason.PIECE_DROPPED)
             elif self._borrowed_bytes and self._borrowed_bytes + needed > room:
@@ -393,10 +394,14 @@ class Spanning:
         self._due.popleft()
 
     def _lay_out(self, assembly: PutAssembly) -> None:
-        put, cut, priorities = assembly.first.put, assembly.first.recipe.cut, assembly.held.priorities
+        put, cut = assembly.first.put, assembly.first.recipe.cut
         numbers = [] if assembly.refusal else anchors.owned(cut, *split(assembly.box), put.step)
         if assembly.refusal or math.prod(map(len, numbers)) != put.count:
             return self._refuse(assembly, Reason.CORRUPT)
+        priorities = assembly.priorities_within(
+            self.room_bytes() if self._config.simulation.memory_mb else inf
+        )
+        assembly.held.stop_before(priorities.stop, partial(self._go_on, assembly, assembly.most_tiles))
         indices = assembly.held.draw(self._config.run.seed).indices(priorities.start, priorities.stop)
         assembly.begin(anchors.corners_of(cut, numbers, indices))
 
@@ -468,6 +473,16 @@ class Spanning:
         assembly.is_over = True
         assembly.forget_pieces()
         self._gathering.pop(assembly, None)
+
+    def _keep(self, assembly: PutAssembly) -> None:
+        self._assemblies[assembly.first] = assembly
+        assembly.first.on_released = partial(self._release, assembly)
+
+    def _go_on(self, assembly: PutAssembly, most_tiles: int) -> None:
+        """With the rest of its put, which is due before any other."""
+        self._due.appendleft(following := assembly.afresh(most_tiles))
+        self._release(assembly)
+        self._keep(following)
 
     def _release(self, assembly: PutAssembly) -> None:
         """Its samples have left, or been dropped."""

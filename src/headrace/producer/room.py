@@ -84,7 +84,7 @@ class RingRoom:
             put.wanted, put.allowed, put.reason = put.id.count, 0, Reason.RUN_ENDED
         if isinstance(fields, Whole) and put.draws.is_common:
             put.kept, put.reason, put.copied_bytes = self.box_copier.copy(
-                put.id, fields, put.allowed, put.reason, put.stop_at, chunks, put.is_stale
+                put.id, fields, put.allowed, put.reason, put.stop_at, chunks, put.is_stale, put.began
             )
         elif put.reason is Reason.RUN_ENDED or put.is_stale:
             return

@@ -33,6 +33,11 @@ samples are kept only if it begins a window and is copied. The feeder works `cha
 `cover`. The cover is 0, and the reason `ring_full`, if `1 + K` of the kind's last step would not fit in the
 ring: in bytes, or at two slots a put in three quarters of its slots.
 
+**Room.** A box waits for its window's last target, and about a second more. Before a copy, the ring grows to
+twice what is in use and three boxes, but to no more than one box and those that were awaited in this *spell*
+and the last. A spell ends a second after its first step's window has. Older boxes are a backlog, which has
+only the room of any other (share.py).
+
 **Rewinds.** A kind begins a history (histories.py) when it is put at an earlier step than its last, or at the
 same step in another incarnation. No step is awaited after a new incarnation.
 
@@ -46,6 +51,7 @@ A put that finds no slot is only counted, as any other. If its box was awaited, 
 `part` is taken also with no `target_after`.
 """
 
+import math
 import struct
 from collections import defaultdict
 from collections.abc import Sequence
@@ -66,6 +72,7 @@ from headrace.ring.writer import RingWriter, WrittenChunk
 
 MARGIN = 2  # on the gate
 MOST_SLOTS = 3 / 4  # of a ring's, for one window
+LENT_S = 1.0  # about how long a box waits to be told that no other node needs it
 _FLOAT32 = struct.Struct("<f")
 
 
@@ -77,6 +84,27 @@ class _KindSoFar:
     nbytes: int = 0  # likewise
     fits: bool = True  # whether a window of the step before would
     awaited: set[int] = field(default_factory=set)
+
+
+@dataclass
+class _Spells:
+    """Of all a rank's kinds with a domain."""
+
+    first_step: int = -1  # of the present one
+    span: int = 0  # the steps of the longest window
+    window_at: float = -math.inf  # the last put within that of the first step
+    nbytes: int = 0
+    last_bytes: int = 0
+
+    def add(self, step: int, span: int, nbytes: int, now: float) -> int:
+        """Returns the bytes of this spell and the last."""
+        self.span = max(self.span, span)
+        if 0 <= step - self.first_step <= self.span and self.nbytes:
+            self.window_at = now
+        elif step < self.first_step or now >= self.window_at + LENT_S:
+            self.first_step, self.window_at, self.last_bytes, self.nbytes = step, now, self.nbytes, 0
+        self.nbytes += nbytes
+        return self.last_bytes + self.nbytes
 
 
 def as_float32(number: float) -> float:
@@ -101,6 +129,7 @@ class BoxCopier:
         self._seed, self._member = config.run.seed, config.simulation.member_of(rank)
         self._writer, self._copier, self._draws = writer, copier, draws
         self._kinds: defaultdict[str, _KindSoFar] = defaultdict(_KindSoFar)
+        self._spells = _Spells()
         self.histories: Histories = defaultdict(KindHistory)
 
     def has_put(self, kind: str, incarnation: int, step: int) -> bool:
@@ -164,6 +193,7 @@ class BoxCopier:
         stop_at: float,
         chunks: list[WrittenChunk],
         is_stale: bool,
+        now: float,
     ) -> tuple[int, Reason, float]:
         """`reason` is that of a lost draw. Returns what is kept, why no more is, and the bytes copied."""
         writer, done = self._writer, 0.0
@@ -172,8 +202,9 @@ class BoxCopier:
         if reason is not Reason.RUN_ENDED and not is_stale and put.step in self._kinds[put.kind].awaited:
             why = Reason.RING_FULL
             if whole.room_bytes * (1 + whole.cut.later_steps) <= writer.most_bytes:
-                # Boxes that wait for other nodes may take half of the room.
-                writer.grow(2 * writer.extents.in_use + STEPS_OF_ROOM * whole.room_bytes)
+                nbytes, span = whole.room_bytes, whole.cut.later_steps * whole.cut.target_after
+                recent = self._spells.add(put.step, span, nbytes, now)
+                writer.grow(min(2 * writer.extents.in_use + STEPS_OF_ROOM * nbytes, recent + nbytes))
                 why, done = self._copier.copy_whole(whole, allowed, stop_at, chunks, False)
                 self._draws.was_cut |= not chunks
             if chunks:
