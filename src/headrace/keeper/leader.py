@@ -256,7 +256,9 @@ class Leader:
         self._serving_clock = ServingClock(
             clock, lambda: self._serving and host.now() - commit_log.swapped_at < UNHEARD_SILENCE_S / 2
         )
-        self._admission = Admission(host, writer, rounds, config, clock, self._serving_clock)
+        self._admission = Admission(
+            host, writer, rounds, config, clock, self._serving_clock, membership.hearing
+        )
         self._metrics = MetricsCollector(
             host, writer, blobs, peers, membership, rounds, self._admission, clock
         )

@@ -28,6 +28,7 @@ from headrace.keeper.flow.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.hearing import Hearing
 from headrace.protocol.run.shutdown import FIND_KEEPER_S
 
 log = logging.getLogger(__name__)
@@ -50,9 +51,10 @@ class Admission:
         config: Config,
         clock: Callable[[], float],
         serving_clock: Callable[[], float],
+        hearing: Hearing,
     ):
         """A feeder's silence is measured by `serving_clock`, which stands still in an outage of keepers."""
-        self._serving_clock = serving_clock
+        self._serving_clock, self._hearing = serving_clock, hearing
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
         self.children = Children(host, FANOUT, self._on_reports)
@@ -143,6 +145,8 @@ class Admission:
         now, patience_s = self._serving_clock(), lost_after_s(self._config, self.every_s)
         horizon = now - patience_s
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
+            if self._hearing.excuses(now - self._heard_at[feeder], patience_s, self._clock()):
+                continue
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
             self._first_heard_at.pop(feeder, None)
@@ -225,6 +229,7 @@ class Admission:
     def _on_reports(self, reports: list[FeederReport]) -> None:
         commit_log, now = self._commit_log, self._serving_clock()
         self._any_heard_at = now
+        self._hearing.hear(self._clock())
         if commit_log.log_state.closed:
             return
         for report in reports:

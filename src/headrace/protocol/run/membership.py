@@ -7,8 +7,9 @@ states.
     suspected    it has left a recent heartbeat unanswered, or its pulses have stopped (vigilance.py). Rounds
                  go on without it, and it loses nothing.
     quarantined  it answers, but is left out of rounds because links between stagers are cut
-    dead         it was silent for `lost_after_s`, and no standby has heard it either. The ledger drops its
-                 samples as `lost`, and it can come back only under a new id.
+    dead         it was silent for `lost_after_s` while others were heard (hearing.py), and no standby has
+                 heard it either. The ledger drops its fresh samples as `lost`, and it can come back only
+                 under a new id.
 
 Joining and dying are entries in the commit log, and change the layout. The other two are recorded nowhere.
 
@@ -35,6 +36,7 @@ from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLos
 from headrace.protocol.round.cuts import choose_culprits
 from headrace.protocol.round.reach import FoundCut
 from headrace.protocol.round.round import Reported
+from headrace.protocol.run.hearing import Hearing
 from headrace.protocol.run.stragglers import Stragglers
 from headrace.protocol.run.vigilance import NOTICED_SHARE, Vigilance
 
@@ -199,6 +201,7 @@ class Membership:
         self._admit_at = now
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         self.stragglers = Stragglers(config.training.wait_for_node_s)
+        self.hearing = Hearing(commit_log, config, now)  # of feeders too
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by node
         self._heartbeat_times: dict[int, float] = {}
@@ -307,6 +310,7 @@ class Membership:
     def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
         match event:
             case StatusesHeard(statuses, accused):
+                self.hearing.hear(now)
                 news = [status for status in statuses if self._hear(status, now)]
                 newly = (stager for stager in accused if stager in self.seen and stager not in self._accused)
                 heeded = list(filter(self._vigilance.heeds, newly))
@@ -320,6 +324,7 @@ class Membership:
                     admitted = [each for each in admitted if not isinstance(each, SetLayout | FileSegment)]
                 return admitted + beat
             case JoinAsked(join, needed, relays):
+                self.hearing.hear(now)
                 return self._on_join(join, needed, now) + self._lend_relays(join.member, relays, now)
             case DonorsNamed(orders):
                 for stager in (*orders.snapshot_donors, *(s for s, d in orders.update_donors.items() if d)):
@@ -542,8 +547,11 @@ class Membership:
         return effects + self._rearrange() if dead else []
 
     def _may_be_cut_off(self, seen: Seen, now: float) -> bool:
-        """Whether it is known to live, or its row has not had the time to call by way of a standby."""
+        """Whether nobody is heard, it is known to live, or its row has yet to call by way of a standby."""
         config, log_state, silent_s = self._config, self._commit_log.log_state, now - seen.answered_at
+        is_excused = self.hearing.excuses(silent_s, config.run.lost_after_s, now)
+        if is_excused and not log_state.has_signed_off(seen.member.id):  # I17: the fault may be ours
+            return True
         if log_state.phase is Phase.CLOSING:  # it has no more use for its samples
             return False
         if now - seen.called_at < max(config.run.lost_after_s, CUT_OFF_S):
