@@ -23,6 +23,7 @@ class Memory:
         self._start = self.data.ctypes.data
         self._extents = Extents(CAPACITY_BYTES)
         self._loans: dict[int, weakref.ref[Bytes]] = {}
+        self._frozen: dict[int, int] = {}  # by offset: the bytes once it is free, and until then 0
 
     def take(self, nbytes: int) -> Bytes:
         offset = self._extents.take(nbytes)
@@ -66,11 +67,23 @@ class Memory:
 
     shed = trim = keep_pages = age
 
+    def freeze(self) -> None:
+        self._frozen = dict.fromkeys(self._loans, 0) | self._frozen
+
+    def thaw(self) -> None:
+        frozen, self._frozen = self._frozen, {}
+        for offset, nbytes in frozen.items():
+            if nbytes:
+                self._free(offset, nbytes)
+
     def abandon(self) -> None:
         """The stager has died, and its trainers may go on reading what it left."""
         self._loans.clear()
 
     def _free(self, offset: int, nbytes: int) -> None:
+        if offset in self._frozen:
+            self._frozen[offset] = nbytes
+            return
         del self._loans[offset]
         self.data[offset : offset + nbytes] = POISON
         self._extents.give_back(offset, nbytes)

@@ -50,6 +50,7 @@ class Post:
     program: Any = None  # what `build` made
     holds: int = 0  # faults that keep it from being restarted
     retired: bool = False
+    former: Stager | None = None  # that was declared lost, in a process that lives on
     request: RetrainRequest = field(default_factory=RetrainRequest)  # that a trainer is started with
 
     @property
@@ -162,13 +163,25 @@ class Site:
         return keeper
 
     def _stager(self, process: Process) -> Stager:
-        memory, anywhere = Memory(), f"{process.machine}:0"
-        process.on_exit.append(memory.abandon)
+        post, anywhere, is_expelled = self.posts[process.name], f"{process.machine}:0", []
+        former, post.former = post.former, None
+        memory = former.view.memory if former else Memory()
+
+        def end(again: bool) -> None:
+            is_expelled.append(again and not stager.view.is_leaving)
+            self._end(process, again)
+
+        def on_exit() -> None:
+            if any(is_expelled):
+                stager.retire()
+                post.former = stager
+            else:
+                memory.abandon()
+
+        process.on_exit.append(on_exit)
         count = partial(self._count_trainers, process.machine)
         disk = self.saved.folder(process.machine), partial(self.saved.in_thread, process)
-        stager = Stager(
-            process, memory, self._config, partial(self._end, process), *disk, count_trainers=count
-        )
+        stager = Stager(process, memory, self._config, end, *disk, count_trainers=count, former=former)
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data

@@ -33,6 +33,24 @@ def test_a_piece_is_held_until_its_last_view_is_gone(make_view):
     assert arena.in_use == 0 and arena.locate(arena.take(1024)) == offset
 
 
+def test_what_was_in_use_at_a_freeze_is_untouched_until_the_thaw():
+    arena = Arena()
+    seen, pieces = ArenaView(arena.fd).data, [arena.take(MIB), arena.slot(MIB), arena.file(32 * MIB)]
+    places = [arena.locate(each) for each in pieces]
+    for each in pieces:
+        each[:MIB] = 7
+    arena.freeze()
+    del pieces, each
+    for _ in range(IDLE_AGES + 3):
+        arena.take(MIB)[:] = arena.slot(MIB)[:] = 1
+        arena.age()
+        arena.shed()
+    assert all((seen[at : at + MIB] == 7).all() for at in places)
+    assert arena.in_use == 35 * MIB
+    arena.thaw()
+    assert arena.in_use == MIB
+
+
 def test_what_is_moved_in_arrives_whole_and_gives_its_own_pages_back():
     arena, data = Arena(), np.random.default_rng(0).integers(1, 256, 2 * SHED_BYTES + 12345, np.uint8)
     moved = arena.move_in(private := data.copy())

@@ -146,6 +146,12 @@ class Memory(Protocol):
     def keep_pages(self) -> None:
         """From now on give none back, ever: a device that has pinned a page would go on using the old one."""
 
+    def freeze(self) -> None:
+        """Nothing that is in use now is given back or used again until `thaw`, even once it is free."""
+
+    def thaw(self) -> None:
+        """Call it at each tick from then on, as it frees only so many pieces at a time."""
+
 
 class AwakeClock:
     """Seconds in which this process was running, so that one that wakes from a pause accuses nobody.

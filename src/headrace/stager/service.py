@@ -1,4 +1,4 @@
-"""The stager's process: it listens, runs a `Stager` on the real host, and restarts if declared dead."""
+"""The stager's process: it listens, and runs a `Stager` on the real host, or the next if that is lost."""
 
 import gc
 import logging
@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
@@ -18,7 +19,7 @@ from headrace.client.exits import ask_to_be_spared
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import start_without_signals
 from headrace.core.hung_folders import HUNG_AFTER_S
-from headrace.core.settings.privacy import SAFE_PATH, check_parents
+from headrace.core.settings.privacy import check_parents
 from headrace.core.settings.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
@@ -39,10 +40,19 @@ SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter 
 COLLECTIONS = 50_000, 2, 1 << 30
 
 
-def serve(run: Run, node: str | None, host: str | None) -> bool:
+@dataclass
+class Remains:
+    """What passes from one incarnation to the next."""
+
+    arena: Arena = field(default_factory=Arena)
+    stager: Stager | None = None
+
+
+def serve(run: Run, node: str | None, host: str | None, remains: Remains | None = None) -> bool:
     """One incarnation of a stager. True if it ended by being declared lost."""
     sys.setswitchinterval(SWITCH_S)
-    world, arena, endings = RealHost(run, cards=addresses_of(run.config.staging.cards)), Arena(), []
+    remains = remains or Remains()
+    world, arena, endings = RealHost(run, cards=addresses_of(run.config.staging.cards)), remains.arena, []
 
     def end(expelled: bool) -> None:
         endings.append(expelled)
@@ -61,9 +71,14 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         on_disk_thread,
         node_bytes(),
         partial(count_trainers, run, node),
+        remains.stager,
     )
+    if remains.stager:  # nobody counts on the new one yet, so it can afford its only full collection
+        remains.stager = None
+        gc.unfreeze()
+        gc.collect()
     ip = own_address(run, host)
-    world.listen_as(RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
+    world.listen_as(names := RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
     address = world.listen_on_cards(ip, stager, limit=MAX_PEER_LINKS)
     intake = world.listen_on_cards(ip, stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)
@@ -82,6 +97,11 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     world.run()
     if stager.view.is_leaving:  # even if it was declared lost meanwhile, it is not to start again
         raise SystemExit(128 + signal.SIGTERM)
+    if endings[0]:
+        stager.retire()
+        remains.stager = stager
+        names.stop()
+        world.close()
     return endings[0]
 
 
@@ -115,10 +135,6 @@ def run_stager(run: Run, node: str | None, host: str | None) -> None:
     start_logging("stager", node_name(node))
     check_settled(run)
     _check_folder(Folder(run).path)
-    if serve(run, node, host):
-        # The ledger has written off its samples. A new image of the process is the surest way to forget
-        # them, and leaves the old memory untouched for trainers that are still reading it.
+    remains = Remains()
+    while serve(run, node, host, remains):
         log.warning("This stager was declared lost; starting again as a new one")
-        options = ["--node", node_name(node), *(["--host", host] if host else [])]
-        argv = [sys.executable, "-m", "headrace", "stager", str(run.directory), *options]
-        os.execve(sys.executable, argv, os.environ | SAFE_PATH)

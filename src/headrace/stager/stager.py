@@ -5,6 +5,7 @@ order, and a status of them all goes back. A tick does what needs no event, such
 """
 
 from collections.abc import Callable
+from typing import Self
 
 from headrace.core.columns import Bytes
 from headrace.core.host import IDLE_AGES, Host, Link, Memory, Receiver, new_id
@@ -36,6 +37,7 @@ from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.files import InThread
 from headrace.stager.samples.forgetting import Forgetter
 from headrace.stager.samples.shuffle import Shuffler
+from headrace.stager.successor import LastKnown, Thaw
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
 from headrace.stager.training.followers import FollowerLinks
 from headrace.stager.training.reducer import Reducer
@@ -56,9 +58,9 @@ RARE_CHECKPOINTS_S = 60.0
 class Stager(Receiver):
     """Listens for feeders, stagers and keepers; `trainers` listens for trainers. Then call `start`.
 
-    `on_end` is called once: with True if the stager was declared lost, when the process must start afresh
-    with new memory and a new id, and with False when the run has closed. `on_disk_thread` runs the calls
-    to `folder`, which may hang for good.
+    `on_end` is called once: with False when the run has closed, and with True if the stager was declared
+    lost. Then stop its host, call `retire`, and make it the `former` of one with the same memory and a new
+    host (successor.py). `on_disk_thread` runs the calls to `folder`, which may hang for good.
     """
 
     def __init__(
@@ -71,12 +73,22 @@ class Stager(Receiver):
         on_disk_thread: InThread,
         node_bytes: int = USUAL_NODE_BYTES,
         count_trainers: Callable[[], int] = lambda: 0,
+        former: Self | None = None,
     ) -> None:
         self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
-        self._shuffler = Shuffler(view, self._on_samples)
+        self._last_known: LastKnown | None = former._last_known if former else None  # until it is assigned
+        kept = former if self._last_known else None
+        self._shuffler: Shuffler = Shuffler(view, self._on_samples, kept._shuffler if kept else None)
         reservoirs = self._shuffler.buffer.reservoir, self._shuffler.eval_buffer.reservoir
-        self._carry_over = CarryOver(view, reservoirs, self._shuffler.buffer.undone, folder, on_disk_thread)
+        self._carry_over: CarryOver = CarryOver(
+            view,
+            reservoirs,
+            self._shuffler.buffer.undone,
+            folder,
+            on_disk_thread,
+            kept._carry_over if kept else None,
+        )
         self._log = UpdateLog()
         self._reducer = Reducer(
             view,
@@ -104,6 +116,7 @@ class Stager(Receiver):
         self._intake = IntakeMeter()
         self._forgetter = Forgetter(view, self._shuffler, self.trainers)
         self._idle_memory = IdleMemory(view)
+        self._thaw = Thaw(view, self.trainers) if former else None
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
         self._events_due_at = 0.0
@@ -136,25 +149,31 @@ class Stager(Receiver):
 
     def _obey(self, assignment: Assignment, layout: Layout) -> None:
         view, before = self.view, self.view.assignment
+        if self._ended:
+            return
+        known, self._last_known = self._last_known, None
+        if known and not known.leads_to(assignment):
+            return self._end(expelled=True)
+        past = known.assignment if known else before  # which the reservoirs have heeded
         self._trace(before.trace if before else 0, assignment)
         view.adopt(assignment, layout)
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
         self._carry_over.follow(assignment.samples.past, assignment.samples.last_samples)
         self.trainers.judge_gradients()
         self._forgetter.follow(assignment.samples)
-        if before and assignment.recovery.restore != before.recovery.restore:
+        if past and assignment.recovery.restore != past.recovery.restore:
             self._updates.clear()
             restored_at, checkpoint = assignment.recovery.restore
             # I13: a checkpoint of a version that we never heard of may follow a restore that we missed as
             # well. That one went back no further than the last commit that we know.
-            if min(checkpoint, restored_at - 1) > (before.decision.version if before.decision else -1):
-                checkpoint = before.recovery.committed
+            if min(checkpoint, restored_at - 1) > (past.decision.version if past.decision else -1):
+                checkpoint = past.recovery.committed
             # I13: rolled-back samples are not replayed.
             self._shuffler.buffer.forget_used_after(checkpoint, checkpoint == assignment.recovery.restore[1])
             self.trainers.revoke_replays()  # I13: nor do those count that are in a batch already
         is_retrained = (
             assignment.joining.weights.retraining
-            != (before.joining.weights if before else RunWeights()).retraining
+            != (past.joining.weights if past else RunWeights()).retraining
         )
         if is_retrained:  # I13: what a retrain has undone is not replayed, until it has been fresh again
             self._shuffler.buffer.undone.follow(Undone(retraining=assignment.joining.weights.retraining))
@@ -243,6 +262,8 @@ class Stager(Receiver):
         self._shuffler.tend_reservoirs()
         self._warm(has_shrunk)
         self._idle_memory.tick()
+        if self._thaw:
+            self._thaw.tick()
         holds = max(
             (s.replica.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1
         )
@@ -424,6 +445,14 @@ class Stager(Receiver):
     def leave(self, on_ready: Callable[[], None]) -> None:
         """Hands on what it holds. Then `on_ready` is to end the process."""
         Parting(self.view, self._shuffler, self.trainers, self._carry_over, self._uplink).watch(on_ready)
+
+    def retire(self) -> None:
+        """Call it before its links are closed."""
+        view = self.view
+        view.memory.freeze()
+        self.trainers.give_up_batches()
+        if view.assignment and not view.closing:
+            self._last_known = LastKnown(view.assignment, view.own_testimony(""))
 
     def end_at_close(self) -> None:
         self._end(expelled=False)

@@ -78,15 +78,20 @@ class View:
         self.facts = RunFacts(me, config.run.lost_after_s, self.budget)  # for the machines
         self.told_before = Witnesses()  # trainers before they attached, and this stager in earlier terms
 
-    def testimony(self, name: str) -> Testimony:
+    def own_testimony(self, name: str) -> Testimony:
         term, founding = (
             (self.assignment.term, self.assignment.recovery.founding) if self.assignment else (0, 0)
         )
-        own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term, founding=founding)
+        return Testimony.of(
+            f"Stager {name}", self.facts.committed, self.version, term=term, founding=founding
+        )
+
+    def testimony(self, name: str) -> Testimony:
+        own = self.own_testimony(name)
         if doubted := self._doubted(self.assignment.recovery if self.assignment else RecoveryOrders()):
             return max(doubted, key=lambda word: word.extent)
         return reduce(
-            Testimony.joined, (w for w in self.told_before if not w.is_of_another_run(founding)), own
+            Testimony.joined, (w for w in self.told_before if not w.is_of_another_run(own.founding)), own
         )
 
     def _doubted(self, run: RecoveryOrders) -> list[Testimony]:

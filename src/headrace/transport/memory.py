@@ -43,6 +43,7 @@ LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
 SWEEPS = 32  # while the pages may be beyond their limit: in the time in which that many bytes are taken
 MAP_FIXED, MAP_NORESERVE = 0x10, 0x4000
+THAWED_PIECES = 4096  # at a time
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 _libc = ctypes.CDLL(None)
@@ -129,7 +130,8 @@ class BufferPool:
 
 
 class _Loan(weakref.ref[Bytes]):
-    __slots__ = ("nbytes", "offset")
+    __slots__ = ("freezes", "nbytes", "offset")
+    freezes: int  # that came before it
     nbytes: int
     offset: int
 
@@ -151,6 +153,8 @@ class Arena:
         self._loans: dict[int, _Loan] = {}
         # An array can die anywhere, even inside the allocator, so its death only appends here.
         self._returned: deque[_Loan] = deque()
+        self._freezes = self._frozen_before = 0  # a loan with fewer `freezes` than the second is frozen
+        self._frozen: list[_Loan] = []  # those that have been returned
         self._warmed = 0
         self._warmer: threading.Thread | None = None
         self._idle_grains = IdleGrains()
@@ -184,7 +188,7 @@ class Arena:
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
-        loan.offset, loan.nbytes = offset, nbytes
+        loan.offset, loan.nbytes, loan.freezes = offset, nbytes, self._freezes
         return array
 
     def move_in(self, private: Bytes) -> Bytes:
@@ -305,6 +309,16 @@ class Arena:
         if self._remover:
             self._remover.join()
 
+    def freeze(self) -> None:
+        self._freezes = self._frozen_before = self._freezes + 1
+        # These would lend a piece again, or remove its pages, without ever returning it.
+        self._slots, self._spent = BufferPool(self._take_slot), deque()
+
+    def thaw(self) -> None:
+        self._frozen_before = 0
+        self._returned += self._frozen[-THAWED_PIECES:]
+        del self._frozen[-THAWED_PIECES:]
+
     def _remove_beside(self, rooms: Callable[[], list[Bytes]]) -> None:
         if not self._keeping and not (self._remover and self._remover.is_alive()) and (idle := rooms()):
             self._remover = threading.Thread(target=_remove, args=(idle,), daemon=True)
@@ -313,6 +327,9 @@ class Arena:
     def _collect(self) -> None:
         while self._returned:
             loan = self._returned.popleft()
+            if loan.freezes < self._frozen_before:
+                self._frozen.append(loan)
+                continue
             del self._loans[loan.offset]
             self._slot_bytes.pop(loan.offset, None)
             self._extents.give_back(loan.offset, loan.nbytes)

@@ -8,6 +8,7 @@
 """
 
 import logging
+from typing import Self
 
 from headrace.core.stored.eras import Past, Recollection, Use
 from headrace.core.stored.records import Phase
@@ -37,9 +38,14 @@ class CarryOver:
         undone: UndoneSamples,
         folder: Folder,
         in_thread: InThread,
+        former: Self | None = None,
     ) -> None:
         self._view, self._reservoirs, self._undone, self._in_thread = view, reservoirs, undone, in_thread
-        self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self.complain), folder
+        self._folder = folder
+        self._files: SampleFiles = SampleFiles(view, reservoirs, undone, folder, self.complain)
+        if former:
+            self._files = former._files
+            self._files.move_to(view, self.complain)
         self._asker = Asker(view, reservoirs, self._files.outdated)
         self.giver = Giver(view, reservoirs, undone, self._files.outdated)
         self._past: Past | None = None

@@ -89,6 +89,11 @@ class SampleFiles:
         self._too_large: set[Shape] = set()
         self.outdated = OutdatedSamples(reservoirs, undone, complain)
 
+    def move_to(self, view: View, complain: Callable[[str], None]) -> None:
+        """To a stager's next incarnation, which has the same reservoirs, and so reads no file again."""
+        self._view, self._complain = view, complain
+        self.outdated.move_to(complain)
+
     @property
     def loads(self) -> tuple[SaveLoad, ...]:
         """A save has not drawn from a file of which it leaves out some sort of sample."""
@@ -118,6 +123,7 @@ class SampleFiles:
                 self.found = min((name.stager for name in paths), default=0), len(paths)
             names = [name for name in sorted(paths) if name.stager not in save.drawn]
             self._seen[save.job] = len(names)
+            paths = {name: path for name, path in paths.items() if name not in self._loaded}
             while name := self._next_file(names, paths):
                 yield from self._load_file(name, first := paths.pop(name), heir)
                 if name in self._loaded and name.is_finished:

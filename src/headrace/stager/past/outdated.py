@@ -59,6 +59,10 @@ class OutdatedSamples:
         self.files: defaultdict[FileName, FileContents] = defaultdict(FileContents)
         self.to_read_again: dict[FileName, set[Shape]] = {}
 
+    def move_to(self, complain: Callable[[str], None]) -> None:
+        """To a stager's next incarnation, which has another clock."""
+        self._complain, self._waits_until = complain, None
+
     def note_saved(
         self, name: FileName, eras: Sequence[Era], label: Label, schema: bytes, member: int
     ) -> None:

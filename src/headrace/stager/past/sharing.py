@@ -121,7 +121,8 @@ class Giver(Receiver):
             return self._legatees.append(Legatee(view, link, heir, partial(self._may_inherit, message)))
         if not isinstance(message, WantPast) or len(self._gifts) >= MOST_ASKERS:
             return self.on_down(link)
-        if message.restore != view.restore:  # one of the two still has samples that were rolled back
+        # One of the two may still have samples that were rolled back.
+        if view.assignment is None or message.restore != view.restore:
             return self.on_down(link)
         if any(each.is_refilling or each.sweeps for each in self._reservoirs):  # its draw would be small
             return self.on_down(link)

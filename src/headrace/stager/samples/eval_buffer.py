@@ -19,6 +19,7 @@ import math
 from dataclasses import dataclass, field
 from functools import reduce
 from itertools import compress
+from typing import Self
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
@@ -75,17 +76,20 @@ class _Lent:
 
 
 class EvalBuffer:
-    def __init__(self, view: View, strikes: Strikes | None = None) -> None:
+    def __init__(self, view: View, strikes: Strikes | None = None, former: Self | None = None) -> None:
+        """It takes over the samples of a `former` one, which is not to be used again."""
         self._view, self._holdout = view, Holdout(view.config)
         self.reservoir = HeldOutReservoir(view.budget.held_out_bytes, view.host.random)
-        self._panels = Panels(view, self.reservoir)
         self.spoilt = SpoiltScores(self.reservoir, strikes or Strikes())
+        self._suspects: dict[StoredBlock, None] = {}  # the blocks that may await a trial
+        if former:
+            self.reservoir, self.spoilt, self._suspects = former.reservoir, former.spoilt, former._suspects
+        self._panels: Panels = Panels(view, self.reservoir, former._panels if former else None)
         self._lent: WeakKeyDictionary[TrainerSession, _Lent] = WeakKeyDictionary()
         self.copies: WeakKeyDictionary[TrainerSession, list[Evaluated]] = (
             WeakKeyDictionary()
         )  # see KeptScores
         self._has_warned_of_room = False
-        self._suspects: dict[StoredBlock, None] = {}  # the blocks that may await a trial
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
         self._scores_due_at = math.inf

@@ -10,6 +10,7 @@ Panels take their room from the held-out reservoir, since they keep samples that
 
 import math
 from dataclasses import dataclass, field
+from typing import Self
 
 from headrace.core.columns import Columns
 from headrace.core.messages.assignment import RecoveryOrders
@@ -41,10 +42,10 @@ class Panel:
 
 
 class Panels:
-    def __init__(self, view: View, reservoir: HeldOutReservoir) -> None:
+    def __init__(self, view: View, reservoir: HeldOutReservoir, former: Self | None = None) -> None:
         self._view, self._reservoir = view, reservoir
         self.room_bytes = reservoir.capacity  # which they share with the reservoir
-        self._panels: list[Panel] = []
+        self._panels: list[Panel] = former._panels if former else []
         self._is_saving = False
         self._saved: tuple[int, tuple[int, int]] | None = None  # the latest commit and restore
 

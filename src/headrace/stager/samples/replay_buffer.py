@@ -8,6 +8,7 @@ that must have equal chances.
 
 from collections.abc import Callable
 from random import Random
+from typing import Self
 
 from headrace.core.messages.samples import Death
 from headrace.core.settings.config import Config
@@ -27,14 +28,21 @@ from headrace.stager.samples.unseen_queue import MIX
 
 
 class ReplayBuffer(UnseenBuffer):
-    def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
+    def __init__(
+        self, config: Config, random: Random, drop: Callable[[Draw, Reason], None], former: Self | None = None
+    ) -> None:
+        """It takes over the used samples of a `former` one, which is not to be used again."""
         super().__init__(config, random, drop)
         usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
+        self.strikes = Strikes()
+        if former:
+            self.reservoir, self.undone, self.strikes = former.reservoir, former.undone, former.strikes
+            self._weights = former._weights
+            self._weights.let_waiting_go()
         self._mix = ReplayMix(self.reservoir, self.undone, (self.queue, self._arrears), random)
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
-        self.strikes = Strikes()
         self.used = 0  # fresh samples, ever
         self.used_bytes = 0.0  # and their bytes. Of a shortlist's, which are fresh by fits, their due share.
 
@@ -166,6 +174,12 @@ class ReplayBuffer(UnseenBuffer):
             block.unseen.append((draw.lo, draw.hi))
             self._count_ready(block, draw.hi - draw.lo)
             self._add_unseen(block)
+
+    def give_back_in_doubt(self, draws: list[Draw]) -> None:
+        """They may be in a version, so none may come as fresh again (I13)."""
+        for draw in (each for each in draws if each.is_redone):
+            draw.block.is_carried = True
+            self.give_back([draw])
 
     def owe_replays(self, samples: int) -> None:
         """So many that were drawn will not be served."""

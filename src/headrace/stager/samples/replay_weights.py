@@ -81,6 +81,19 @@ class ReplayWeights:
     def note_waiting(self, born: float, more: int) -> None:
         self._stretch(born).waiting += more
 
+    def let_waiting_go(self) -> None:
+        """As if they had been handed on."""
+        before = sum(each.offered for each in self._stretches)
+        for stretch in (each for each in self._stretches if each.waiting):
+            left = max(0, stretch.kept - stretch.waiting)
+            stretch.offered, stretch.kept, stretch.waiting = (
+                stretch.offered * left / max(1, stretch.kept),
+                left,
+                0,
+            )
+        if before > 0:
+            self._offered *= sum(each.offered for each in self._stretches) / before
+
     def weigh(self, unlikely_before: float | None) -> Weigh | None:
         """What is still unseen of puts before that time does not count as kept. None if all weigh alike."""
         if not self._stretches or (unlikely_before is None and not self.has_lost):

@@ -16,6 +16,7 @@ from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Self
 
 from msgspec.structs import replace
 
@@ -228,10 +229,11 @@ class Outlet(Receiver):
 
 
 class Shuffler:
-    def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
+    def __init__(self, view: View, on_samples: Callable[[], None], former: Self | None = None) -> None:
         self._view, self._on_samples = view, on_samples
-        self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
-        self.eval_buffer = EvalBuffer(view, self.buffer.strikes)
+        used, held_out = (former.buffer, former.eval_buffer) if former else (None, None)
+        self.buffer: ReplayBuffer = ReplayBuffer(view.config, view.host.random, self._drop, used)
+        self.eval_buffer: EvalBuffer = EvalBuffer(view, self.buffer.strikes, held_out)
         self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise

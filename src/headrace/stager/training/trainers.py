@@ -364,6 +364,18 @@ class Trainers(Receiver):
         for batch in (batch for each in self.sessions.values() for batch in each.supply.batches.values()):
             self._take_back(batch)
 
+    def give_up_batches(self) -> None:
+        """Also those of gradients whose verdict will never be heard."""
+        for batch in (each for each in self.submissions.batches if not each.revoked):
+            batch.revoked = True
+            self._buffer.give_back_in_doubt(batch.draws)
+        self.take_batches_back()
+
+    @property
+    def are_all_attached(self) -> bool:
+        self.absent()
+        return not self._unattached
+
     def recall_batches(self, is_unwanted: Callable[[StoredBlock], bool]) -> None:
         """Those with such a block. If the loop has one already, its gradient will miss."""
         for link, session in self.sessions.items():
