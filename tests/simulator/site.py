@@ -165,6 +165,7 @@ class Site:
     def _stager(self, process: Process) -> Stager:
         post, anywhere, is_expelled = self.posts[process.name], f"{process.machine}:0", []
         former, post.former = post.former, None
+        self.truth.counts["successors"] += former is not None
         memory = former.view.memory if former else Memory()
 
         def end(again: bool) -> None:
