@@ -152,6 +152,7 @@ class Stager(Receiver):
         if self._ended:
             return
         known, self._last_known = self._last_known, None
+        # I13: samples are not kept for another job or history, whose restores nobody would tell of.
         if known and not known.leads_to(assignment):
             return self._end(expelled=True)
         past = known.assignment if known else before  # which the reservoirs have heeded
