@@ -6,6 +6,8 @@ import os
 import signal
 import sys
 import threading
+import time
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -23,6 +25,7 @@ from headrace.core.settings.privacy import check_parents
 from headrace.core.settings.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
+from headrace.stager.view import TICK_S
 from headrace.storage.sample_files import Folder
 from headrace.transport.cards import addresses_of
 from headrace.transport.host import RealHost, own_address
@@ -46,6 +49,16 @@ class Remains:
 
     arena: Arena = field(default_factory=Arena)
     stager: Stager | None = None
+
+    def free_stager(self) -> None:
+        """That takes a full collection, which its successor can afford only before it has joined."""
+        if self.stager:
+            former, self.stager = weakref.ref(self.stager), None
+            gc.unfreeze()
+            gc.collect()
+            if former():  # the threads of its links are still ending
+                time.sleep(TICK_S)
+                gc.collect()
 
 
 def serve(run: Run, node: str | None, host: str | None, remains: Remains | None = None) -> bool:
@@ -73,10 +86,7 @@ def serve(run: Run, node: str | None, host: str | None, remains: Remains | None 
         partial(count_trainers, run, node),
         remains.stager,
     )
-    if remains.stager:  # nobody counts on the new one yet, so it can afford its only full collection
-        remains.stager = None
-        gc.unfreeze()
-        gc.collect()
+    remains.free_stager()
     ip = own_address(run, host)
     world.listen_as(names := RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
     address = world.listen_on_cards(ip, stager, limit=MAX_PEER_LINKS)
