@@ -1,4 +1,4 @@
-"""A real stager that is declared lost comes back in the same process, with its reservoirs and nothing else."""
+"""A real stager that is declared lost comes back in the same process, with its reservoirs alone."""
 
 import os
 import signal
