@@ -8,7 +8,6 @@ import logging
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from math import inf
-from statistics import median
 from typing import NamedTuple
 
 import msgspec
@@ -18,11 +17,17 @@ from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.settings.config import MB, Config
-from headrace.core.settings.memory_budget import borrowing_bytes, share_bytes, simulation_bytes
+from headrace.core.settings.memory_budget import (
+    LEAST_BORROWED_BYTES,
+    borrowing_bytes,
+    share_bytes,
+    simulation_bytes,
+)
 from headrace.core.stored.event_buffer import EventBuffer
 from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog, reach
+from headrace.feeder.node_demand import NodeDemand, RankDemand
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.spanning import Spanning
@@ -35,6 +40,8 @@ log = logging.getLogger(__name__)
 LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
+STALLED_S = 1.0  # without sending, for a run that loses samples as `lagged`
+PUTS_SHARE = 1 / 3  # of the memory that the rings leave, for the objects of puts that wait
 LOG_LAG_S = 5.0  # between two lines on what a run has lost as `lagged`
 
 
@@ -72,6 +79,7 @@ class Feeder:
         self._counts_in: list[tuple[int, Callable[[], None]]] = []  # event batches, and whom to tell of each
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog(host.now)
+        self._demand = NodeDemand()
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.spanning = Spanning(host, config, self._event_buffer, self._backlog, self.wake)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
@@ -80,7 +88,7 @@ class Feeder:
         self._steered = False  # the sender has seen the latest assignment
         self._reading = False
         self._blocked_ms = 0.0
-        self._lag_logged_at = -inf
+        self._lagged_at = self._lag_logged_at = -inf
         self._resumes: int | None = None  # as first heard
         self.is_outdated = False  # the run closed and was resumed without it
         self._is_leaving = False  # before the run closes
@@ -127,6 +135,12 @@ class Feeder:
         return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
 
     @property
+    def is_stalled(self) -> bool:
+        """Whether it has lost samples as `lagged` while sending none, and still holds some up."""
+        is_behind = self._backlog.load > 0 or self._event_buffer.full
+        return is_behind and self._lagged_at > self.sent_at + STALLED_S
+
+    @property
     def sent_at(self) -> float:
         return self._backlog.cut_at
 
@@ -162,9 +176,11 @@ class Feeder:
         # Even with no load, since a box may be on loan to other nodes.
         self.spanning.move_out(ring, put_before, copies_bytes - self._backlog.copies_load)
         if is_over and self.spanning.drop(Reason.LAGGED, ring, put_before) + dropped:
+            self._lagged_at = self._host.now()
             self._log_lag(ring, put_before, copies_bytes)
         self._sender.unpin(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
+            self._lagged_at = self._host.now()
             source.pass_over()
 
     def _log_lag(self, reader: RingReader, put_before: float, copies_bytes: float) -> None:
@@ -250,6 +266,7 @@ class Feeder:
         source = RingSource(
             reader, self._event_buffer, self._backlog, self._config, self._host.now, self.clock, self.spanning
         )
+        source.demand = RankDemand(self._demand)
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)
@@ -382,15 +399,16 @@ class Feeder:
             source.note_longest_block(last_chance=source.done)
         self._blocked_ms = max([self._blocked_ms, *(source.blocked_ms for source in self._sources)])
         self._bound_left_rings(now)
+        # The rest is for the records of the puts that are dropped, until those are durable.
+        self._backlog.objects_room_bytes = max(LEAST_BORROWED_BYTES, PUTS_SHARE * self._room_to_borrow())
         for source in [source for source in self._sources if source.done]:
             self._sources.pop(source)()
         running = [source for source in self._sources if not source.ended]
-        periods = [source.demand.step_s for source in running if source.demand.step_s]
         stopped = news is not None and news.phase != Phase.RUNNING
         unread = not self._event_buffer.signed_off and any(source.reader.unread for source in running)
-        keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
-        flows = [flow for source in running for flow in source.demand.flows(now, keep_rate)]
-        demand = float(sum(rate for _, rate in flows))
+        keep_rate = news.keep_rate if news else 1.0
+        flows = self._demand.flows(now, keep_rate)
+        demand, step_s = float(sum(rate for _, rate in flows.nbytes)), flows.step_s
         self._sender.step_bytes = demand * keep_rate * step_s
         is_sent, overdue_at = self._sender.drained and self.spanning.is_drained, now - max(OVERDUE_S, step_s)
         return FeederReport(
@@ -405,14 +423,11 @@ class Feeder:
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),
-            cycle_s=cycle_s(flows),
+            cycle_s=max(cycle_s(flows.nbytes), cycle_s(flows.samples)),
             overdue_bytes=self._backlog.bytes_put_before(overdue_at)
             + self.spanning.bytes_due_before(overdue_at),
-            latest_demand=float(
-                sum(
-                    rate for source in running for _, rate in source.demand.flows(now, keep_rate, latest=True)
-                )
-            ),
+            sample_demand=float(sum(rate for _, rate in flows.samples)),
+            latest_demand=flows.latest_samples,
             resumes=self._resumes,
             foreign_ranks=self.foreign_ranks,
             has_filed_all=self.has_filed_all,

@@ -175,9 +175,14 @@ class RingClaims:
         self._was_full |= put.kept < put.wanted and ring.CUT_REASONS[put.cut_reason] is Reason.RING_FULL
 
     def steer(self) -> None:
-        """Only the simulation's own run can stop the stream. One whose keepers are away asks for nothing."""
-        asking = [reader for reader in self._readers if reader.is_heard and not reader.stopped]
-        self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking or [self._first])
+        """Only the simulation's own run can stop the stream. A run's last rate counts until it stalls."""
+        running = [
+            reader
+            for reader in self._readers
+            if (reader.is_steered or reader is self._first) and not reader.stopped
+        ]
+        asking = [reader for reader in running if not reader.is_stalled] or [self._first]
+        self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking)
         self._ring.header[ring.STOPPED] = int(self._first.stopped and not self._goes_on())
 
     def awaits(self, reader: RingReader, serial: int) -> bool:
@@ -226,7 +231,8 @@ class RingClaims:
                 entry.overtaken_at = min(entry.overtaken_at, now)
         if self._was_full:
             self._was_full, self._full_until = False, now + 2 * grace_s
-        allowed = 0 if is_replaced or now <= self._full_until else half
+        has_stalled = any(reader.is_stalled for reader in self._readers)  # it loses its oldest in any case
+        allowed = 0 if is_replaced or has_stalled or now <= self._full_until else half
         nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
         due_at = now - (LEFT_S if is_replaced else self._step_s / 2)
         for entry in self._with_data.values():
