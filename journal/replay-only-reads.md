@@ -27,7 +27,7 @@ A step that comes again is told to a kind with a domain by `part`, since its box
 
 The cost: an iteration that is both compressed and written twice into one file is refused, unless adios2 has the operator. In the variable-based encoding it was read before.
 
-**A wrong guess:** that an iteration's own file has one ADIOS2 step. With `preferred_flush_target = new_step`, or if it is opened again, it has several, and the first form refused those. `Pieces` now joins them, unless an array comes twice.
+**A wrong guess:** that an iteration's own file has one ADIOS2 step. With `preferred_flush_target = new_step`, or if it is opened again, it has several, and the first form refused those. `PiecedStep` now joins them, unless an array comes twice.
 BP4 also gives a list of one number as that number, which made a 1D mesh's attributes differ from the other formats'.
 
 ## A BP file that is cut short
@@ -44,7 +44,7 @@ A killed writer's file is still marked as open, and the steps that its index lis
 
 ## One check for HDF5
 
-Every read goes through `Stored` in `replay/holes.py`. It judges a whole dataset before its first read, so a run no longer trains on some steps and then stops at the hole.
+Every read goes through `CheckedDataset` in `replay/holes.py`. It judges a whole dataset before its first read, so a run no longer trains on some steps and then stops at the hole.
 A missing chunk was let pass before if its step had another, as "sparse on purpose". That is also just how a refined level or a dead rank looks, so it is refused now.
 
 **What cannot be known (K12).** Within a chunk, in a dataset with no chunks, or in one that was allocated at once as parallel HDF5 does, an unwritten cell is a zero like any other. Three signs are used there: a fill value, last steps that are zero in all fields, and any zero in a mesh that is named as a refined level.

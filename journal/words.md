@@ -169,4 +169,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | searching queued jobs' scripts (`launch/slurm/chain.py`) | [`--simulation-job`](jobs-are-told.md) |
 | `launch/process_tree.py` | `transport/process_tree.py`, since a bridge ends its writer by it too |
 | `Reservoir.blocks`; `fair_draw`; `Giver.bequeath` | [`walk`, in a chore; `FairDraw`](reservoir-sweeps.md); [`Testator`](bequests-with-receipts.md) |
-| `AsProducer` and `AsBridge` (`replay/putting.py`); `replay/streams.py`; `Holes` | [`bridge/pipeline.py`; `replay/bp.py` and `iterations.py`; `Stored`](replay-only-reads.md) |
+| `AsProducer` and `AsBridge` (`replay/putting.py`); `replay/streams.py`; `Holes` | [`bridge/pipeline.py`; `replay/bp.py` and `iterations.py`; `CheckedDataset`](replay-only-reads.md) |
