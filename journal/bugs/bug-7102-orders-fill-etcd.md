@@ -10,4 +10,4 @@
 
 **Test.** `test_the_state_is_small_with_32768_ranks_that_forget_at_their_1000th_start`, `test_a_call_that_may_have_missed_is_unsure_until_the_command_is_given`.
 
-**Cost.** Blocks, labels and `RankOpened` have an attempt, and the ring two more words.
+**Cost.** Blocks, labels and `RankOpened` have an attempt, and the ring two more words, which leaves its header room for 117 waiting incarnations in place of 118.

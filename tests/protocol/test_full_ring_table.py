@@ -37,7 +37,7 @@ def test_it_ends_while_incarnations_still_wait_for_a_record(rewinds, unnamed):
     """Seed 900095. They were counted only in the rank's private memory, and were in no open range."""
     rank, drain = rank_with_a_full_table()
     rank.put(rewinds + 40, "a", TEN)
-    lives = [rank.put(step, "a", TEN).incarnation for step in range(rewinds, 0, -1)][:120]
+    lives = [rank.put(step, "a", TEN).incarnation for step in range(rewinds, 0, -1)][:119]
     rank.close("finished")
     rows = drain()
     assert {life: counted(rows).get(life) for life in lives} == dict.fromkeys(lives, 10)
@@ -59,7 +59,7 @@ def test_its_feeder_signs_off_while_it_is_still_running():
     assert counted(drain()).get(rank.incarnation)
 
 
-@pytest.mark.parametrize("rewinds", [120, 121, 122, 200])
+@pytest.mark.parametrize("rewinds", [119, 120, 121, 122, 200])
 def test_only_its_last_incarnation_is_called_finished(rewinds):
     """It used to be the last that the header had room for."""
     rank, drain = rank_with_a_full_table()
