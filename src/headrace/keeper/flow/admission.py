@@ -2,7 +2,7 @@
 
 The leader is the root of the feeders' relay tree (`core/transfer/relay.py`). Their reports and event batches
 come up it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers'
-memory allows (`Throttle`), and what training could use within a few steps (horizon.py).
+memory allows (`Throttle`), in bytes; and what training could use within a few steps (horizon.py), in samples.
 """
 
 import logging
@@ -28,6 +28,7 @@ from headrace.keeper.flow.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.hearing import Hearing
 from headrace.protocol.run.shutdown import FIND_KEEPER_S
 
 log = logging.getLogger(__name__)
@@ -50,9 +51,10 @@ class Admission:
         config: Config,
         clock: Callable[[], float],
         serving_clock: Callable[[], float],
+        hearing: Hearing,
     ):
         """A feeder's silence is measured by `serving_clock`, which stands still in an outage of keepers."""
-        self._serving_clock = serving_clock
+        self._serving_clock, self._hearing = serving_clock, hearing
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
         self.children = Children(host, FANOUT, self._on_reports)
@@ -60,7 +62,9 @@ class Admission:
         self._horizon = Horizon(1.0, clock())
         if config.staging.stock == "steps":
             last = commit_log.log_state
-            self._horizon = Horizon(last.keep_rate, clock(), last.doubted_load, last.doubted_period_s)
+            self._horizon = Horizon(
+                last.keep_rate, clock(), last.doubted_load, last.doubted_period_s, last.doubted_s
+            )
         self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
@@ -143,6 +147,8 @@ class Admission:
         now, patience_s = self._serving_clock(), lost_after_s(self._config, self.every_s)
         horizon = now - patience_s
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
+            if self._hearing.excuses(now - self._heard_at[feeder], patience_s, self._clock()):
+                continue
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
             self._first_heard_at.pop(feeder, None)
@@ -225,6 +231,7 @@ class Admission:
     def _on_reports(self, reports: list[FeederReport]) -> None:
         commit_log, now = self._commit_log, self._serving_clock()
         self._any_heard_at = now
+        self._hearing.hear(self._clock())
         if commit_log.log_state.closed:
             return
         for report in reports:
@@ -283,7 +290,8 @@ class Admission:
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
             capacity = sum(status.samples.payload * status.samples.capacity for status in fed)
-            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
+            sample_flows = [(report.cycle_s, report.sample_demand) for report in reports]
+            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows), cycle_s(sample_flows))
             self.throttle.update(
                 self._clock(),
                 used_bytes=log_state.counts.get("used_bytes", 0),
@@ -303,7 +311,7 @@ class Admission:
                     Flows(
                         intake=sum(self.stocks.intakes.values()) + sum(s.samples.intake for s in away),
                         stock=sum(status.samples.stock for status in fed),
-                        demand=demand,
+                        demand=(1 - held_out) * sum(rate for _, rate in sample_flows),
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,
@@ -315,8 +323,9 @@ class Admission:
                         arrears_share=statistics.fmean([min(1.0, s.samples.arrears_share) for s in fed]),
                     ),
                 )
+            horizon = self._horizon
             self._writer.step(
-                SetKeepRate(self.keep_rate, self._horizon.doubted_load, self._horizon.known_period_s)
+                SetKeepRate(self.keep_rate, horizon.doubted_load, horizon.known_period_s, horizon.doubted_s)
             )
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,

@@ -172,7 +172,7 @@ class LogState(Struct):
     phase: Phase = Phase.RUNNING  # as entered; the commit pointer has it once it is durable
     keep_rate: float = 1.0
     doubted_load: float = (
-        0.0  # in bytes a second, if its backlog may yet be thinned: see keeper/flow/horizon.py
+        0.0  # in samples a second, if its backlog may yet be thinned: see keeper/flow/horizon.py
     )
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day
@@ -215,6 +215,7 @@ class LogState(Struct):
     grades: Grades = field(default_factory=Grades)
     relays: tuple[int, ...] = ()  # the leader's, who have links to their rows
     has_overflowed: bool = False  # a trainer has found that of a version since the last commit or restore
+    doubted_s: float = 0.0  # for which `doubted_load` has lasted: see Patience.spent_s
 
     @property
     def closed(self) -> bool:
