@@ -34,3 +34,22 @@ so while blocks replace each other the young ones gather without limit. That is 
 and `tests/simulator/test_slow_sweeps.py` makes sweeps outlast rounds amid faults.
 
 **Found on the way.** Merging two eras gave a stager's own blocks a `worth` if any block there was inherited. That made them copies, which a retrain let go. Giving a waiting sample another schema left it under the old one in the index by shape.
+
+## Measured
+
+`python -m benchmarks reservoir`: a million blocks of one sample each, 5% in puts of their own and the rest in puts of 1,900. One run each. The figures are the longest turn in ms, with the most processor time of a turn in brackets.
+
+| | Young objects collected | Blocks hidden from the collector | The list of blocks too |
+|---|---|---|---|
+| The machine's load, on 32 cores | About 70, read once | 100 to 135 | 105 to 135 |
+| Filling | 223 (223) | 124 (114) | 214 (104) |
+| Retrain | 898 (897) | 302 (245) | 495 (93) |
+| `forget` | 87 (87) | 114 (88) | 42 (33) |
+| Joiner | 73 (73) | 82 (36) | 49 (31) |
+| SIGTERM | 698 (529) | 356 (215) | 434 (160) |
+| Close | 230 (133) | 271 (75) | 124 (49) |
+| Samples lost; stagers lost | 0; 0 | 0; 0 | 0; 0 |
+
+**No run has met the target of 250 ms by the clock.** The last one's turns need at most 160 ms of a processor, and it has yet to be run on free cores. The heir's longest turns were not traced.
+The bequest took 257 to 272 s, and the close 44 to 59 s with `carry_over_s = 300`. With the default of 30 s, on the same busy machine, a stager with 900,000 blocks saved a draw of 43 MB, and said that it had time for no more.
+In the first run the leaver also spent 35 s freeing its blocks as it exited, which it now leaves to the system.

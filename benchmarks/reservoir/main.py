@@ -3,7 +3,7 @@
 `lost` counts the samples, less the forgotten step's, that are in no file of the save, and those that the
 ledger does not call used at the end. `longest_turn_ms` is the longest call on any stager's event loop,
 garbage collections included, and `longest_late_ms` the longest that a timer waited for that loop. `phases`
-has both for each part, and the most processor time of a turn. It takes about 10 minutes and 8 GB.
+has both for each part, and the most processor time of a turn. It takes up to 20 minutes.
 """
 
 import argparse
