@@ -82,7 +82,7 @@ def test_a_failure_reaches_the_job_from_a_disk_that_takes_no_file(run, tmp_path,
     monkeypatch.setattr(Path, "write_text", Mock(side_effect=FULL))
     (child := Mock(starts=1, keeps_failing=False)).name = name
     with open(step.child.stdout, "w", closefd=False) as output, redirect_stdout(output):
-        NodeNotes(tmp_path, lambda: None).conclude(child)
+        NodeNotes(tmp_path).conclude(child)
     assert [role for role in ("keeper", "trainer") if name in step.failure(role)] == [name.partition("-")[0]]
 
 

@@ -73,6 +73,17 @@ def test_one_that_two_trainers_died_with_by_chance_counts_again():
         )
 
 
+def test_a_trial_is_marked_as_no_part_of_the_loss():
+    with with_a_killer((0,), most_deaths=2) as (run, killer, deaths):
+        run.until("the second death", lambda: len(deaths) == 2, within_s=30)
+        truth = run.site.truth
+        run.until(
+            "it is tried",
+            lambda: any(samples_in(each.parts) == {killer} for each in truth.repeated_evaluations),
+            within_s=30,
+        )
+
+
 def test_it_counts_again_though_each_evaluation_outlasts_its_round():
     """So the trial that follows one finds its trainer at the next version."""
     answer = EvalBuffer.answer

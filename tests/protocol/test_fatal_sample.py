@@ -70,10 +70,12 @@ def test_one_that_kills_while_its_batch_is_copied_is_dropped_too(homes):
         assert dropped_as_fatal(run) == 1
 
 
-def test_one_that_kills_only_as_a_replay_is_replayed_no_more():
-    with story(homes=(0, 0, 0), put_samples=2, step_s=0.5) as run, poisoned(run, fresh=False) as (_, deaths):
+@pytest.mark.parametrize("homes", [(0,), (0, 0), (0, 0, 0)])
+def test_one_that_kills_only_as_a_replay_is_replayed_no_more(homes):
+    """All trainers may have it at once. That is no trial: they may have been killed together."""
+    with story(homes=homes, put_samples=2, step_s=0.5) as run, poisoned(run, fresh=False) as (_, deaths):
         run.wait(20)
-        assert len(deaths) <= 3 and run.restores == []
+        assert len(deaths) <= max(2, len(homes)) + 1 and run.restores == []
         assert dropped_as_fatal(run) == 0
 
 

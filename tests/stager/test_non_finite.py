@@ -150,7 +150,7 @@ def test_masked_samples_are_trained_on_again_after_a_spell_of_refusals():
 def test_a_finite_sample_that_spoils_gradients_is_not_served_for_ever_among_masked_ones():
     node = Node()
     node.run(range(50), lambda rank, step: [LAND, SOUND, LAND, HUGE if (rank, step) == (0, 20) else SOUND])
-    assert node.outcomes["refused"] <= non_finite.MOST_REFUSALS
+    assert node.outcomes["refused"] <= non_finite.GUILTY
 
 
 def keep(reservoir, rank, step, samples):
@@ -187,11 +187,15 @@ def test_samples_that_all_spoil_it_give_no_score():
     assert evaluate(spoilt, draws) == evaluate(spoilt, draws) == evaluate(spoilt, draws, panel=[1.0]) == []
 
 
-def test_status_names_the_ranks_from_the_one_that_was_first():
-    named = [((9, 1, "k"),), ((7, 3, "k"), (8, 1, "k"))]
-    nodes = {at: SimpleNamespace(metrics=SimpleNamespace(non_finite=each)) for at, each in enumerate(named)}
+@pytest.mark.parametrize(
+    ("ranks", "who"), [(2, "rank 3 and rank 1"), (900, "rank 3, rank 1 and at least 898 more")]
+)
+def test_status_names_the_ranks_from_the_one_that_was_first(ranks, who):
+    named = [(((9, 1, "k"),), 1), (((7, 3, "k"), (8, 1, "k")), ranks)]
+    metrics = (SimpleNamespace(non_finite=puts, non_finite_ranks=count) for puts, count in named)
+    nodes = {at: SimpleNamespace(metrics=each) for at, each in enumerate(metrics)}
     found = diagnosis._refused(SimpleNamespace(current=SimpleNamespace(nodes=nodes), count=lambda _: 5))
-    assert found.what == "rank 3 and rank 1 put NaN or infinity" and "at step 7" in found.evidence
+    assert found.what == f"{who} put NaN or infinity" and "at step 7" in found.evidence
 
 
 @pytest.mark.parametrize(("samples", "panel"), [([LAND, SOUND], ()), ([LAND, LAND], [math.nan])])

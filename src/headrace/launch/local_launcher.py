@@ -30,7 +30,7 @@ from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, LaunchSeen
 from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
-from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
+from headrace.launch.supervisor import TICK_S, Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.terminal import DEBUG_VARIABLE
 from headrace.launch.trainers import LaunchedTrainers
@@ -78,7 +78,7 @@ class LocalLauncher(Launcher):
         threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (team_size(spec.training) - 1))
         env = {**spec.env, DEBUG_VARIABLE: "1"} if spec.debug else spec.env
         self._make = ChildFactory(self.run.directory, threads, env, spec.wrap)
-        self.supervisor = Supervisor(lambda: launch.phase)
+        self.supervisor = Supervisor(lambda: launch.phase, lambda: live_status(self.run))
         self._trainers = LaunchedTrainers(self.run, self.supervisor, spec.wrap)
         self.error = ""  # that the keepers report, as the user's thread last heard it
         self.is_over = threading.Event()  # the lifecycle is; and if it gave up, that is on record
@@ -87,7 +87,6 @@ class LocalLauncher(Launcher):
         self._reaping = threading.Lock()
         self._slots: dict[int, tuple[SimulationId, list[Child]]] = {}  # those that run side by side
         self._first_simulations: list[list[Child]] = []  # the processes of the first one in each slot
-        self._starts_before_drain: dict[str, int] = {}  # by trainer
         self._told_of: set[str] = set()
         self._mistake = ""  # for which the run was ended. Its program may have been started again by then.
         self._asked: CloseEarly | None = None  # by the user's thread, of the follower
@@ -306,12 +305,7 @@ class LocalLauncher(Launcher):
         trainers = self.supervisor.debugged() + self.children("trainer")
         if self.lifecycle.stage < LaunchStage.DRAINING:
             return not all(trainer.done for trainer in trainers)
-        return not all(
-            trainer.done
-            or trainer.env["HEADRACE_NODE"] in failing
-            or trainer.starts - self._starts_before_drain.setdefault(trainer.name, trainer.starts) >= STRIKES
-            for trainer in trainers
-        )
+        return not all(trainer.is_hopeless or trainer.env["HEADRACE_NODE"] in failing for trainer in trainers)
 
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", [*self._spec.training], f"stager-{stager}", local_rank)

@@ -21,13 +21,14 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from headrace.client.exits import STACKS_SIGNAL, joined_processes
 from headrace.core.errors import INCOMPLETE
 from headrace.core.settings.run import JOINED_VARIABLE
 from headrace.core.stored.records import Phase
 from headrace.launch import parent_death
+from headrace.launch.drain_failures import DrainFailures
 from headrace.launch.terminal import TerminalLoan
 from headrace.transport import process_tree
 from headrace.transport.loop import NOTICE_VARIABLE
@@ -94,6 +95,7 @@ class Child:
     due_at: float = field(default=0.0, init=False)
     strikes: int = field(default=0, init=False)
     struck_after_s: float = field(default=0.0, init=False)  # the longest life among those strikes
+    drain: DrainFailures = field(default_factory=DrainFailures, init=False)
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
@@ -137,6 +139,11 @@ class Child:
         is_back = self.process is not None and time.monotonic() > self.started_at + settled_s
         return self.strikes >= STRIKES and not self.finished and not is_back
 
+    @property
+    def is_hopeless(self) -> bool:
+        """However long each start lives, a trainer that keeps dying in vain will never finish the drain."""
+        return self.done or self.drain.in_vain >= STRIKES
+
     def complaint(self) -> str:
         if self.start_error:
             return f"Cannot start {self.name} ({self.start_error}): check `ulimit -a`, and the disk."
@@ -144,9 +151,11 @@ class Child:
 
 
 class Supervisor:
-    def __init__(self, phase: Callable[[], Phase | None] = lambda: None) -> None:
-        """`phase` is the run's. It is asked for only when a user's program has failed."""
-        self.phase = phase
+    def __init__(
+        self, phase: Callable[[], Phase | None] = lambda: None, status: Callable[[], dict[str, Any]] = dict
+    ) -> None:
+        """`phase` and `status` are the run's. They are asked for only when a user's program has failed."""
+        self.phase, self._status = phase, status
         self.children: dict[str, Child] = {}
         self.failure: str | None = None  # why it supervises no more
         self._restarting = True
@@ -419,7 +428,11 @@ class Supervisor:
         # A role may choose to crash and start afresh; only a refusal, or failing at once, counts against it.
         settled_s = ROLE_SETTLED_S if child.is_role and child.code != 2 else SETTLED_S
         # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
-        excused = was_killed(child.code) and (child.is_role or self.phase() is not Phase.DRAINING)
+        is_draining = bool(child.code) and not child.is_role and self.phase() is Phase.DRAINING
+        excused = was_killed(child.code) and not is_draining
+        if is_draining and child.is_trainer:
+            child.drain.note(self._status() if child.joined_file.exists() else {})
+            excused = not child.drain.in_vain
         self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
         child.struck_after_s = max(child.struck_after_s, lived_s) if child.strikes else 0.0
         child.done |= child.finished

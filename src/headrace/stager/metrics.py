@@ -94,6 +94,7 @@ class MetricsSampler:
             )
             for session in self._starved
         ]
+        guilty = self._spoilt.guilty
         metrics = StagerMetrics(
             trainers,
             dict(self._spent_s),
@@ -104,8 +105,9 @@ class MetricsSampler:
             view.budget.unseen_bytes / MB,
             view.budget.reservoir_bytes / MB,
             tuple(view.host.failed_cards()[:MOST_FAILED_CARDS]),
-            tuple(nsmallest(MOST_NAMED, ((step, *source) for source, step in self._spoilt.guilty.items()))),
+            tuple(nsmallest(MOST_NAMED, ((step, *source) for source, step in guilty.items()))),
             tuple((put.step, put.rank, put.kind) for put in self._buffer.fatal_puts.named)[-MOST_NAMED:],
+            len({rank for rank, _ in guilty}),
         )
         self._spent_s.clear()
         self._unseen = self._gate.oldest_s = 0.0

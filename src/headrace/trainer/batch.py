@@ -252,8 +252,8 @@ class Batch:
     Attributes:
         kinds (dict[str, Samples]): For each kind that this node has seen so far, even if none is in this
             batch.
-        is_repeat (bool): True if `evaluate` gets it only to compare a checkpoint with an earlier one. It is
-            then no part of the held-out loss.
+        is_repeat (bool): True if `evaluate` gets it only to compare a checkpoint with an earlier one, or to
+            try a sample that trainers have died with. It is then no part of the held-out loss.
     """
 
     def __init__(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement | None = None) -> None:

@@ -250,7 +250,7 @@ def _killed_trainers(run: Situation) -> Finding | None:
     named = Counter(put for node in run.current.nodes.values() for put in node.metrics.fatal)
     puts = [f"rank {rank}'s of {kind!r} at step {step:,}" for (step, rank, kind), _ in named.most_common()]
     evidence = f"{plural(fatal + rest, 'sample')} dropped after trainers died with them"
-    evidence += f" or with others of their put{f', among {few(puts)}' if puts else ''}"
+    evidence += f" or with others of their put{f', such as {few(puts[:3])}' if puts else ''}"
     advice = "see the trainers' logs, and the reasons `fatal` and `fatal_put` in the ledger"
     return Finding("fatal", "samples killed trainers", evidence, advice)
 
@@ -261,7 +261,11 @@ def _puts_nan(run: Situation) -> Finding | None:
     if not (named and run.count(f"dropped/{Reason.NON_FINITE}")):
         return None
     (step, rank, kind), ranks = named[0], list(dict.fromkeys(f"rank {rank}" for _, rank, _ in named))
-    what = f"{few(ranks)} put{'s' * (len(ranks) == 1)} NaN or infinity"
+    count = max(len(ranks), *(node.metrics.non_finite_ranks for node in run.current.nodes.values()))
+    who = few(ranks)
+    if count > min(3, len(ranks)):  # each node names only its first few, and may know of others than the rest
+        who = f"{', '.join(ranks[:2])} and at least {count - len(ranks[:2]):,} more"
+    what = f"{who} put{'s' * (count == 1)} NaN or infinity"
     evidence = (
         f"gradients are refused for samples that hold it, such as rank {rank}'s of {kind!r} at step {step:,}"
         ", so those are dropped"

@@ -48,7 +48,7 @@ class Hello(Message):
 
 
 MOST_DEATHS_NOTED = 256  # for one block
-FATAL_TRIALS = 3  # see stager/samples/fatal_puts.py
+FATAL_TRIALS, FATAL_RANKS = 3, 5  # see stager/samples/fatal_puts.py
 
 
 class Death(Struct, array_like=True, frozen=True):

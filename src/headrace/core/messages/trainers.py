@@ -188,6 +188,7 @@ class EvalBatch(Message):
     version: int
     refs: list[BatchRef]
     form: Evaluated | None = None  # the score's record, but for what the trainer finds; a trial has none
+    forgetting: int = 0  # the edition of the orders to forget, as the samples were drawn
 
 
 class EvalLoss(Message):
@@ -199,6 +200,7 @@ class KeptScores(Message):
     """After an Attach: its latest, which an earlier stager may have died with."""
 
     scores: list[Evaluated]
+    forgetting: int = 0  # as in EvalBatch, for them all
 
 
 class Verdict(Message):

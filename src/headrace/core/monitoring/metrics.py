@@ -82,6 +82,7 @@ class StagerMetrics(Struct, array_like=True):
     failed_cards: Annotated[tuple[Name, ...], Meta(max_length=MOST_FAILED_CARDS)] = ()  # as in Host
     non_finite: NamedPuts = ()  # the first of each guilty source: see stager/samples/non_finite.py
     fatal: NamedPuts = ()  # the latest with samples that were dropped as that
+    non_finite_ranks: Int31 = 0  # of all guilty sources, named or not
 
 
 # The history.

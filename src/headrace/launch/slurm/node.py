@@ -12,7 +12,6 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -23,14 +22,15 @@ from headrace.client.close_detector import last_close
 from headrace.client.outlasting import LEAVE_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.settings.run import Run
-from headrace.core.stored.records import FileRef, Phase
+from headrace.core.stored.records import FileRef
 from headrace.launch.children import ChildFactory
+from headrace.launch.launcher import live_status
 from headrace.launch.reaper import reap
 from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.slurm.spare_keepers import read_orders
-from headrace.launch.supervisor import STRIKES, Child, Supervisor
+from headrace.launch.supervisor import Child, Supervisor
 from headrace.launch.team import team_size
 from headrace.launch.trainers import LaunchedTrainers
 from headrace.transport.logs import start_logging
@@ -118,21 +118,13 @@ class NodeSpec(msgspec.Struct, frozen=True):
 class NodeNotes:
     """What a node tells the batch script of its processes."""
 
-    def __init__(self, directory: Path, phase: Callable[[], Phase | None]) -> None:
-        self._directory, self._phase = directory, phase
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
         self._noted: dict[str, tuple[bool, bool]] = {}
-        self._starts: dict[str, int] = {}
-        self._starts_before_drain: dict[str, int] = {}
 
     def update(self, child: Child) -> None:
-        if child.starts != self._starts.get(child.name):
-            self._starts[child.name] = child.starts
-            if child.is_role or self._phase() is not Phase.DRAINING:
-                self._starts_before_drain[child.name] = child.starts
-        # However long each start lives, one that dies again and again will never finish the drain.
-        is_hopeless = self._starts[child.name] - self._starts_before_drain.get(child.name, 0) >= STRIKES
         failing = child.keeps_failing
-        gone = (failing and child.is_role) or child.done or is_hopeless
+        gone = (failing and child.is_role) or child.is_hopeless
         if (failing, gone) != self._noted.get(child.name):
             with suppress(OSError):  # the file system may be away for a while
                 self._leave(child.name + FAILED, child.complaint() if failing else "")
@@ -177,8 +169,8 @@ def run_node(directory: Path) -> None:
     for number in feeder_signals.values():  # a feeder inherits this, until it has begun to listen
         signal.signal(number, signal.SIG_IGN)
     phase = partial(phase_since, run, spec.earlier_close)
-    notes, look_at = NodeNotes(directory, phase), time.monotonic()
-    with closing(Supervisor(phase)) as supervisor:
+    notes, look_at = NodeNotes(directory), time.monotonic()
+    with closing(Supervisor(phase, partial(live_status, run))) as supervisor:
         trainers = LaunchedTrainers(run, supervisor)
         children = _children(run, spec, node, {LEAVE_VARIABLE: str(directory / LEAVE)} if only_feeds else {})
         supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in children))

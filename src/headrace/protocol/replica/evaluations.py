@@ -4,7 +4,8 @@ All trainers do so at the same versions, so none falls behind the others. The ba
 begins, and read while the round is being summed, when they would only wait.
 
 A score is in its stager's memory alone until it is durable. So the replica keeps copies of its latest, for
-the next stager, and the ledger counts each once.
+the next stager, and the ledger counts each once. Copies from before a `forget` are void, since the trainer
+cannot tell which of them have its steps.
 """
 
 import math
@@ -33,6 +34,7 @@ class Evaluations:
         self._form: Evaluated | None = None  # of the evaluation that is under way
         self._sizes: list[int] = []  # of its batches, but for the repeats, which come last
         self._kept: deque[Evaluated] = deque(maxlen=MOST_KEPT)
+        self._forgetting = 0  # as in KeptScores
 
     @property
     def are_wanted(self) -> bool:
@@ -52,6 +54,9 @@ class Evaluations:
         ]
 
     def begin(self, request: EvalBatch) -> None:
+        if request.forgetting != self._forgetting:
+            self._forgetting = request.forgetting
+            self._kept.clear()
         self._form, self._sizes = request.form, [samples_in(ref) for ref in request.refs if not ref.is_repeat]
 
     def keep(self, ran: ev.EvaluationRan, state: int) -> None:
@@ -65,7 +70,7 @@ class Evaluations:
             self._kept.append(form.filled_in(reduce(Evaluated.pooled, parts), state))
 
     def hand_over(self) -> Effects:
-        return [KeptScores(list(self._kept))] if self._kept else []
+        return [KeptScores(list(self._kept), self._forgetting)] if self._kept else []
 
     def warn_of_loss(self, ran: ev.EvaluationRan) -> Effects:
         blown_up = [loss for loss, _ in ran.results if not math.isfinite(loss)]

@@ -104,8 +104,7 @@ class Batcher:
         draws = self._keep_apart(
             self._pair_first(draws, fill) if is_alone or size == FEWEST_SAMPLES else draws, session
         )
-        if buffer.strikes.has_suspects:
-            draws = keep_tainted_apart(buffer, draws)
+        draws = keep_tainted_apart(buffer, draws)
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._mean_bytes()
 
@@ -140,8 +139,7 @@ class Batcher:
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest + waiting]
         buffer.give_back(self._carried)
-        if buffer.fatal_puts.has_cases:
-            buffer.fatal_puts.note_served(batch, session.trainer)
+        buffer.fatal_puts.note_served(batch, session.trainer)
         return batch, nbytes
 
     def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
@@ -258,7 +256,7 @@ class Batcher:
         is_full = self._buffer.fill > HUNGRY_FILL  # before the search, which empties it for a moment
         while self._buffer.ready and (
             missing := max(
-                count_of(draws) - count_of(kept) - 1, int(all(puts.has_failed(d.span) for d in apart))
+                count_of(draws) - count_of(kept) - 1, int(all(d.fresh and puts.has_failed(d) for d in apart))
             )
         ):
             if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
@@ -266,9 +264,10 @@ class Batcher:
             harmless, others = _set_apart(more, puts)
             kept, apart = kept + harmless, apart + others
 
-        def turn(draw: Draw) -> tuple[bool, int, bool, int]:
+        def turn(draw: Draw) -> tuple[bool, bool, int, bool, int]:
             _, _, died = next(deaths.counts(draw.block.deaths, draw.lo, draw.hi))
-            return *puts.turn(draw.block.span.put, session.trainer), puts.has_failed(draw.span), died
+            waits, failures = puts.turn(draw, session.trainer)
+            return waits, not draw.fresh, failures, puts.has_failed(draw), died
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment
@@ -286,7 +285,9 @@ class Batcher:
             company, fresh = split(fresh, 0 if kept else 1)
             kept, rest = kept + company, rest + fresh
         self._buffer.give_back(rest)
-        return [replace(draw, is_apart=puts.has_control or is_ending) for draw in first] + kept
+        return [
+            replace(draw, is_apart=puts.has_control or (is_ending and draw.fresh)) for draw in first
+        ] + kept
 
     def _draw_more(
         self, size: int, fill: bool, random: Random, form: dict[str, bytes] | None = None
@@ -367,12 +368,12 @@ def _first_pair(draws: list[Draw]) -> tuple[int, ...]:
 
 
 def _set_apart(draws: list[Draw], puts: FatalPuts) -> tuple[list[Draw], list[Draw]]:
-    """The samples that may share a batch, and the fresh ones that may have killed (deaths.py)."""
+    """The samples that may share a batch, and those that may have killed (deaths.py)."""
     usual: list[Draw] = []
     apart: list[Draw] = []
     for draw in draws:
-        is_suspect = puts.is_suspect(draw.block.span.put)
-        if not (draw.fresh and (draw.block.deaths or is_suspect)):
+        is_suspect = puts.is_suspect(draw)
+        if not (draw.block.deaths or is_suspect):
             usual.append(draw)
             continue
         for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):

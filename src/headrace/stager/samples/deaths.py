@@ -2,8 +2,8 @@
 
 A trainer dies with a whole batch, and mostly for no fault of it. So the first time nothing follows, and the
 samples are served again as they come. Those that a second trainer dies with are served one to a batch, which
-tells them apart, and the one that a third dies with is dropped as `fatal`. Three is also the most that
-works: a launcher gives a trainer up when it has crashed four times in a row.
+tells them apart, and the one that a third dies with is dropped as `fatal`; or, if it is a replay, is replayed
+no more. A gradient that is applied wipes the counts of all its samples.
 
 Weights may kill too, whatever they are given. So that third death counts only in a *controlled* trial, one
 that was served after a gradient had been applied since the last death. And once four trainers have died with

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Columns
-from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
+from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, KeptScores, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.monitoring.measures import Means
 from headrace.core.samples import MAX_COUNT, Holdout, Span
@@ -81,9 +81,7 @@ class EvalBuffer:
         self._panels = Panels(view, self.reservoir)
         self.spoilt = SpoiltScores(self.reservoir, strikes or Strikes())
         self._lent: WeakKeyDictionary[TrainerSession, _Lent] = WeakKeyDictionary()
-        self.copies: WeakKeyDictionary[TrainerSession, list[Evaluated]] = (
-            WeakKeyDictionary()
-        )  # see KeptScores
+        self.copies: WeakKeyDictionary[TrainerSession, KeptScores] = WeakKeyDictionary()
         self._has_warned_of_room = False
         self._suspects: dict[StoredBlock, None] = {}  # the blocks that may await a trial
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
@@ -126,10 +124,15 @@ class EvalBuffer:
     def write_copies(self) -> None:
         """Call it once the sessions have had an assignment, which dismisses a trainer of another run."""
         while self.copies:
-            session, scores = self.copies.popitem()
-            if not (session.dismissed or self._view.event_buffer.signed_off):
-                for score in scores:  # the ledger holds each against the digest on record
+            session, kept = self.copies.popitem()
+            is_void = session.dismissed or kept.forgetting != self._edition()
+            if not (is_void or self._view.event_buffer.signed_off):
+                for score in kept.scores:  # the ledger holds each against the digest on record
                     self._view.event_buffer.write(replace(score, trainer=session.trainer, is_copy=True))
+
+    def _edition(self) -> int:
+        """Of the orders to forget."""
+        return self._view.assignment.samples.forgetting if self._view.assignment else 0
 
     def _write_scores(self) -> None:
         view, scores, self._scores = self._view, self._scores, []
@@ -193,10 +196,9 @@ class EvalBuffer:
                 lent and lent.version == version and len(message.results) == len(lent.batches + lent.again)
             ):
                 return None
-            if lent.is_trial:
-                (draw,) = lent.draws
+            for draw in lent.draws:  # its trainer has lived through them
                 draw.block.deaths = deaths.without(draw.block.deaths, draw.lo, draw.hi)
-            elif not lent.is_void and (results := self._sound_results(lent, message)):
+            if not (lent.is_trial or lent.is_void) and (results := self._sound_results(lent, message)):
                 self._scores.append(self._score(session, lent, replace(message, results=results)))
                 self._write_scores()
         if view.closing:
@@ -209,9 +211,10 @@ class EvalBuffer:
         if not (lent := lent or (_Lent(version, [trial]) if trial else None)):
             return None
         self._lent[session] = lent
-        again = [replace(self.lay_out(batch, schemas), is_repeat=True) for batch in lent.again]
-        form = None if lent.is_trial else self._form(session, lent)
-        return EvalBatch(version, [self.lay_out(batch, schemas) for batch in lent.batches] + again, form)
+        scored, others = ([], lent.batches) if lent.is_trial else (lent.batches, lent.again)
+        refs = [self.lay_out(batch, schemas) for batch in scored]
+        refs += [replace(self.lay_out(batch, schemas), is_repeat=True) for batch in others]
+        return EvalBatch(version, refs, self._form(session, lent) if scored else None, self._edition())
 
     def _lend(self, session: TrainerSession, version: int, size: int) -> _Lent | None:
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.

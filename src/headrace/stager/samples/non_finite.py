@@ -8,12 +8,16 @@ batch. Those are dropped, and the others are served again. After two strikes a s
 *trial*: a batch with no other fresh samples. If that is refused too, the source is *guilty*, and its tainted
 samples wait until they fill most of a batch, so that few gradients are wasted on them. A gradient that is
 applied, with tainted samples in it, clears their sources.
+
+Other samples are judged one by one. Two refusals make a suspect of an untainted one, and of a tainted replay;
+one is enough for a replay if nothing else explains it. A suspect's next batch is its trial, and has no other
+tainted samples that might be at fault. If that is refused, the sample is dropped, or is replayed no more.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,9 +28,8 @@ from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, StoredBlock
 
 Source = tuple[int, str]
-SUSPECT, GUILTY = 2, 3  # strikes
+SUSPECT, GUILTY = 2, 3  # strikes of a source, or refusals of a sample
 ALONE_EVERY = 8  # trials of the guilty. More would waste gradients on those that deserve it.
-MOST_REFUSALS = 3  # of an untainted sample, which may be the trouble all the same
 
 
 def source_of(block: StoredBlock) -> Source:
@@ -67,41 +70,83 @@ def sort_out(draws: list[Draw]) -> tuple[list[Draw], dict[Source, list[Draw]]]:
     return clean, dict(tainted)
 
 
+def by_refusals(draws: list[Draw], least: int) -> tuple[list[Draw], list[Draw]]:
+    """The samples that have been in fewer refused batches than this since their last use, and the others."""
+    fewer: list[Draw] = []
+    others: list[Draw] = []
+    for draw in draws:
+        for lo, hi, count in deaths.counts(draw.block.refusals, draw.lo, draw.hi):
+            (fewer if count < least else others).append(replace(draw, lo=lo, hi=hi))
+    return fewer, others
+
+
+def joined(tainted: dict[Source, list[Draw]]) -> list[Draw]:
+    return [draw for draws in tainted.values() for draw in draws]
+
+
+class Verdicts(NamedTuple):
+    """On the samples of a refused batch."""
+
+    dropped: list[Draw]
+    again: list[Draw]  # to be served
+    withheld: list[Draw]  # replays
+
+
 class Strikes:
     def __init__(self) -> None:
         self._counts: dict[Source, int] = {}  # since its tainted samples were last in an applied gradient
-        self.guilty: dict[Source, int] = {}  # with the first step that was refused in a trial
+        self._first_steps: dict[Source, int] = {}  # of those that were refused
+        self.guilty: dict[Source, int] = {}  # with that step
         self._refusals = 0
+        self._in_a_row = 0  # refusals. They say nothing of replays while the weights may be at fault.
 
     @property
     def has_suspects(self) -> bool:
         """Whether any source's tainted samples are kept apart."""
         return any(count >= SUSPECT for count in self._counts.values())
 
-    def note_refusal(self, fresh: list[Draw]) -> tuple[list[Draw], list[Draw]]:
-        """Takes a refused batch's fresh samples. Returns those to drop, and those to serve again."""
+    def note_refusal(self, draws: list[Draw]) -> Verdicts:
+        """Samples whose use has been undone count as fresh."""
+        fresh = [draw for draw in draws if draw.fresh or draw.is_redone]
         clean, tainted = sort_out(fresh)
-        if not tainted:
-            return fresh, []
+        replays = joined(sort_out([draw for draw in draws if not (draw.fresh or draw.is_redone)])[1])
+        self._refusals, self._in_a_row = self._refusals + 1, self._in_a_row + 1
+        if not (tainted or replays):
+            return Verdicts(fresh, [], [])
+        withheld = self._judge_replays(replays, list(tainted))
+        self._strike(tainted)
+        self._hold_against(clean, self._refusals)
+        again, failed = by_refusals(clean, GUILTY)
+        return Verdicts(joined(tainted) + failed, again, withheld)
+
+    def _judge_replays(self, replays: list[Draw], sources: list[Source]) -> list[Draw]:
+        """Returns those that have failed a trial. `sources` are of the batch's tainted fresh samples."""
+        if self._in_a_row > GUILTY or any(self._counts.get(source, 0) >= SUSPECT for source in sources):
+            return []
+        failed = by_refusals(replays, SUSPECT)[1] if self._in_a_row == 1 and not sources else []
+        self._hold_against(replays, self._refusals)
+        if not sources:
+            self._hold_against(replays, -self._refusals)
+        return failed
+
+    def _hold_against(self, draws: list[Draw], refusal: int) -> None:
+        for draw in draws:
+            draw.block.refusals = deaths.noted(draw.block.refusals, Death(draw.lo, draw.hi, refusal))
+
+    def _strike(self, tainted: dict[Source, list[Draw]]) -> None:
         for source, draws in tainted.items():
-            count = self._counts.get(source, 0)
-            if count >= SUSPECT and len(tainted) == 1:
-                self.guilty.setdefault(source, min(draw.block.span.put.step for draw in draws))
+            count, step = self._counts.get(source, 0), min(draw.block.span.put.step for draw in draws)
+            self._first_steps[source] = min(step, self._first_steps.get(source, step))
+            if source in self.guilty or (count >= SUSPECT and len(tainted) == 1):
+                self.guilty[source] = self._first_steps[source]
             self._counts[source] = GUILTY if source in self.guilty else min(count + 1, SUSPECT)
-        self._refusals += 1
-        dropped, again = [draw for draws in tainted.values() for draw in draws], list[Draw]()
-        for draw in clean:
-            block = draw.block
-            block.refusals = deaths.noted(block.refusals, Death(draw.lo, draw.hi, self._refusals))
-            for lo, hi, count in deaths.counts(block.refusals, draw.lo, draw.hi):
-                (again if count < MOST_REFUSALS else dropped).append(replace(draw, lo=lo, hi=hi))
-        return dropped, again
 
     def note_applied(self, draws: list[Draw]) -> None:
+        self._in_a_row = 0
         if self._counts:
             struck = [draw for draw in draws if draw.fresh and source_of(draw.block) in self._counts]
             for source in sort_out(struck)[1]:
-                del self._counts[source]
+                del self._counts[source], self._first_steps[source]
                 self.guilty.pop(source, None)
 
     def choose_guilty(self, draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:

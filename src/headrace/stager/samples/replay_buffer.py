@@ -125,8 +125,7 @@ class ReplayBuffer(UnseenBuffer):
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
-        self.strikes.note_applied(draws)
-        self.fatal_puts.note_applied(draws)
+        self._acquit(draws)
         for draw in self._settle(draws) + [draw for draw in draws if draw.is_redone]:
             block, count = draw.block, draw.hi - draw.lo
             self.reservoir.sweeps.apply(block)
@@ -143,6 +142,15 @@ class ReplayBuffer(UnseenBuffer):
             share = 1 - self._config.training.replay_share if draw.passed_over else draw.fresh
             self.used_bytes += share * draw.block.bytes_of(draw.hi - draw.lo)
         self._shrink_reservoir()
+
+    def _acquit(self, draws: list[Draw]) -> None:
+        """A gradient has been applied with these, which ends all that was held against them."""
+        self.strikes.note_applied(draws)
+        self.fatal_puts.note_applied(draws)
+        for draw in draws:
+            if (block := draw.block).deaths or block.refusals:
+                block.deaths = deaths.without(block.deaths, draw.lo, draw.hi)
+                block.refusals = deaths.without(block.refusals, draw.lo, draw.hi)
 
     def forget(self, steps: ForgottenSteps) -> None:
         """The reservoir must follow."""
@@ -186,12 +194,15 @@ class ReplayBuffer(UnseenBuffer):
         return True
 
     def discard(self, draws: list[Draw], reason: Reason) -> None:
+        if reason is Reason.NON_FINITE:
+            self.fatal_puts.note_settled(draws)
+            draws, again, withheld = self.strikes.note_refusal(draws)
+            self.give_back(again)
+            for draw in withheld:
+                self.undone.withhold(draw)
         for draw in draws:
             if draw.is_redone:
                 self.undone.set_aside(draw)
-        if reason is Reason.NON_FINITE:
-            draws, again = self.strikes.note_refusal([draw for draw in draws if draw.fresh])
-            self.give_back(again)
         for draw in self._settle(draws):
             self._drop(draw, reason)
 
@@ -204,22 +215,28 @@ class ReplayBuffer(UnseenBuffer):
             self._acquit_all()
         for draw in sorted(draws, key=lambda draw: draw.lo):
             block = draw.block
-            if draw.is_apart or not (draw.fresh and is_indiscriminate):
+            if draw.is_apart or not is_indiscriminate:
                 _count_death(draw, trainer)
             self.queue.note_death(block)
-            if draw.fresh:
-                self.fatal_puts.note_death(draw)
+            self.fatal_puts.note_death(draw)
             if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
                 continue
             if draw.fresh and block in self._unseen:
                 self._drop_fatal(block)
-                self.fatal_puts.named[block.span.put] = None
+                self.fatal_puts.name(block.span.put)
             elif draw.is_redone:
                 self.undone.set_aside(draw)
-            elif not draw.fresh and self.reservoir.holds(block):
-                self.undone.withhold(block)
-        for put in dict.fromkeys(draw.block.span.put for draw in draws):
-            self._drop_if_fatal(put)
+            elif not draw.fresh:
+                self.undone.withhold(draw)
+        self._remove_fatal_puts(draws)
+
+    def _remove_fatal_puts(self, draws: list[Draw]) -> None:
+        """Those that a death with these samples has convicted."""
+        puts = self.fatal_puts
+        if any(draw.fresh and puts.is_fatal(draw.block) for draw in draws):
+            self._begin(self._evict_fatal())
+        if fatal := puts.take_fatal_replays():
+            self.undone.withhold_all(lambda block: not fatal.isdisjoint(puts.accused(block, fresh=False)))
 
     def _acquit_all(self) -> None:
         """The unseen samples. Their puts stay suspects, so the deaths still end if they are guilty."""
@@ -230,7 +247,7 @@ class ReplayBuffer(UnseenBuffer):
     def _settle(self, draws: list[Draw]) -> list[Draw]:
         fresh = [draw for draw in draws if draw.fresh]
         self.served -= count_of(fresh)
-        self.fatal_puts.note_settled(fresh)
+        self.fatal_puts.note_settled(draws)
         return fresh
 
 
@@ -238,5 +255,5 @@ def _count_death(draw: Draw, trainer: int) -> None:
     block = draw.block
     for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
         # A batch that was taken back from several trainers in turn dies with them all, undivided.
-        if count < deaths.SERVED_APART or draw.is_apart or not draw.fresh:
+        if count < deaths.SERVED_APART or draw.is_apart:
             block.deaths = deaths.noted(block.deaths, Death(lo, hi, trainer))

@@ -194,6 +194,18 @@ class Reservoir:
         self.by_put.remove(block)
         self.size_classes[size_class(block)] -= 1
 
+    def take_out(self, block: StoredBlock, draws: list[Draw]) -> list[tuple[int, int]]:
+        """Removes these samples of a block, and returns those of them that were here."""
+        if not self.holds(block):
+            return []
+        self.remove(block)
+        held = seen_draws(block)
+        left = without(held, draws)
+        block.seen = [(draw.lo, draw.hi) for draw in left]
+        if left:
+            self.add(block)
+        return [(draw.lo, draw.hi) for draw in without(held, left)]
+
     def turns_away(self, block: StoredBlock) -> bool:
         is_forgotten = block.is_in(self.forgotten)
         if self.is_loading and block.is_carried:

@@ -560,8 +560,6 @@ class Shuffler:
             event_buffer.drop(block.span, nbytes, Reason.FORGOTTEN if is_forgotten else Reason.TOO_LARGE)
             event_buffer.counts["holding"] -= len(block.span)
         elif not self.eval_buffer.claim(block.span, arrival.columns, block.chance, block.attempt):
-            if block.failed is not None:
-                self.buffer.note_suspect(block.span.put, block.failed)
             self.buffer.add(
                 block.span,
                 arrival.columns,
@@ -571,6 +569,7 @@ class Shuffler:
                 block.deaths,
                 block.weight,
                 block.attempt,
+                block.failed,
             )
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)

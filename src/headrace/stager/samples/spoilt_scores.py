@@ -102,9 +102,4 @@ class SpoiltScores:
         for draw in draws:
             by_block.setdefault(draw.block, []).append(draw)
         for block, gone in by_block.items():
-            if self._held_out.holds(block):
-                self._held_out.remove(block)
-                left = without(seen_draws(block), gone)
-                block.seen = [(draw.lo, draw.hi) for draw in left]
-                if left:
-                    self._held_out.add(block)
+            self._held_out.take_out(block, gone)

@@ -7,7 +7,7 @@ Each then goes back to its own era, which keeps its weight, so that replay stays
 
 They are as much the run's past as the reservoir is: a close saves both, and the next retrain may bring their
 uses back. So one that the new training will not have is only *set aside*, and is served no more.
-So is a replay that three trainers have died with, until the next retrain or job.
+So is a replay that has failed its trial (deaths.py, non_finite.py), until the next retrain or job.
 
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
 original, so each stager that holds it serves it. It therefore does not come as fresh, as the others do, and
@@ -16,6 +16,7 @@ its uses are a set in the ledger: one more changes nothing.
 
 from array import array
 from collections import OrderedDict
+from collections.abc import Callable
 from itertools import chain, islice
 from random import Random
 from typing import Any
@@ -105,7 +106,8 @@ class UndoneSamples:
         if is_undone and block.is_copy:  # the others are to be asked again
             reservoir.stratum(block.era).stands_for = 0.0
         held = (self.let_go(block) if block in self.pool else []) + (self._sort(block) if is_undone else [])
-        block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
+        if not block.unseen:  # another script may take them well
+            block.deaths = block.refusals = ()
         self.put(block, held)
 
     def erase_after(self, version: int, is_sure: bool) -> None:
@@ -258,12 +260,20 @@ class UndoneSamples:
         self.put(block, refused + self.let_go(block), is_set_aside=True)
         self.put(block, _runs(waiting - _numbers(refused)))
 
-    def withhold(self, block: StoredBlock) -> None:
-        """Sets aside a block of the reservoir."""
-        self._reservoir.remove(block)
-        if not block.is_copy:
-            self._hold(block, block.seen, is_set_aside=True)
-        block.seen = []
+    def withhold(self, draw: Draw) -> None:
+        """Sets aside samples of the reservoir."""
+        if (ranges := self._reservoir.take_out(draw.block, [draw])) and not draw.block.is_copy:
+            self._hold(draw.block, ranges, is_set_aside=True)
+
+    def withhold_all(self, is_fatal: Callable[[StoredBlock], bool]) -> None:
+        """Sets aside whole blocks, used or undone."""
+
+        def withhold(block: StoredBlock) -> None:
+            if is_fatal(block):
+                self.withhold(Draw(block, 0, len(block.span), False))
+                self._hold(block, self.let_go(block), is_set_aside=True)
+
+        self._sweeps.begin(withhold)
 
     def release(self, kinds: set[str]) -> None:
         def release(block: StoredBlock) -> None:

@@ -19,7 +19,7 @@ import numpy as np
 from headrace.core.attempts import RankAttempt
 from headrace.core.columns import Columns
 from headrace.core.messages.samples import Death
-from headrace.core.samples import PutId, Span
+from headrace.core.samples import Span
 from headrace.core.settings.config import Config
 from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.stored.forgetting import ForgottenSteps
@@ -58,7 +58,7 @@ class UnseenBuffer:
         self.evicted_bytes = 0
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
-        self.fatal_puts = FatalPuts()
+        self.fatal_puts = FatalPuts(config.simulation.member_of)
         self._forgotten = ForgottenSteps()
         self._chores: deque[Chore] = deque()
 
@@ -108,7 +108,9 @@ class UnseenBuffer:
         died: tuple[Death, ...] = (),
         put_weight: int = 1,
         attempt: RankAttempt | None = None,
+        failed: tuple[int, ...] | None = None,
     ) -> None:
+        """`died` and `failed` come with a handover: see Block."""
         put, random = span.put, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind) * put_weight
         block = StoredBlock(
@@ -116,8 +118,10 @@ class UnseenBuffer:
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
         block.deaths, block.put_weight, block.attempt = died, put_weight, attempt
-        if died:
-            self.fatal_puts.note_earlier_deaths(block)
+        if (died or failed is not None) and not self.fatal_puts.is_fatal(block):
+            self.fatal_puts.note_handed_over(block, failed)
+            if self.fatal_puts.is_fatal(block):
+                self._begin(self._evict_fatal())
         self.schemas[put.kind] = columns.schema
         self._sieves.note_arrival(put)
         self.queue.note_arrival(block)
@@ -234,16 +238,11 @@ class UnseenBuffer:
         if not block.unseen:
             self._empty(block)
 
-    def note_suspect(self, put: PutId, failed: tuple[int, ...]) -> None:
-        """Call it before a block of that put is added, from another stager."""
-        if not self.fatal_puts.is_fatal(put):
-            self.fatal_puts.note_handed_over(put, failed)
-            self._drop_if_fatal(put)
-
-    def _drop_if_fatal(self, put: PutId) -> None:
-        if self.fatal_puts.is_fatal(put):
-            blocks = [block for block in self._unseen.blocks if block.span.put == put]
-            self._begin(self._evict_all(blocks, Reason.FATAL_PUT))
+    def _evict_fatal(self) -> Chore:
+        for block in walk([self._unseen]):
+            if block in self._unseen and self.fatal_puts.is_fatal(block):
+                self._evict(block, Reason.FATAL_PUT)
+            yield
 
     def forget(self, steps: ForgottenSteps) -> None:
         """It may be called during another chore."""
@@ -280,7 +279,7 @@ class UnseenBuffer:
             self._queue_of(block).add(block)
         if block.is_in(self._forgotten):
             self._evict(block, Reason.FORGOTTEN)
-        elif self.fatal_puts.is_fatal(block.span.put):
+        elif self.fatal_puts.is_fatal(block):
             self._evict(block, Reason.FATAL_PUT)
         self._evict_overflow()
 

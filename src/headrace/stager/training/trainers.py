@@ -190,7 +190,7 @@ class Trainers(Receiver):
             if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):
                 self.kept_means[message.check] = message, payload
         elif isinstance(message, KeptScores):
-            self._eval_buffer.copies[session] = message.scores
+            self._eval_buffer.copies[session] = message
         elif isinstance(message, Leave):
             self._renew_lease(session)
         elif isinstance(message, Trace):
