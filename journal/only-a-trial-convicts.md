@@ -23,6 +23,6 @@ Only the chosen options were built. The others were set aside by argument.
 | | A sample's fate | A verdict takes up to ten deaths with none. |
 | | **A fate, or for ten starts a version** | |
 
-**A wrong guess.** Trials first went to whichever suspect had failed the fewest. Replays then took the turns of the fresh puts, on which a drain waits. Fresh suspects now go first.
+**A wrong guess.** Trials first went to whichever suspect had failed the fewest. Replays then took the turns of the fresh puts, on which a drain waits. Fresh suspects now go first, but only after an applied gradient: without one, a replay is likelier to give it, and the other order cost a death.
 
 **What is left.** With no sound sample to serve there is no control, and deadly samples cannot be told from deadly weights. Before the drain, a launcher still counts every crash that comes soon after a start.

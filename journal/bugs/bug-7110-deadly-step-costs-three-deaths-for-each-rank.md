@@ -8,6 +8,6 @@
 
 **Fix.** A suspect put makes its step a suspect, by member, kind and attempt. Trials go to the ranks in turn, and one that passes clears the step. Three failures convict the puts that failed, and five ranks convict the step. In the test, 1,000 ranks cost seven deaths, as six do.
 
-**Cost.** If five ranks in a row fail their trials, the step's sound ranks that are still waiting lose it too. A step in which only some ranks are deadly still costs up to three deaths for each of those.
+**Cost.** If five ranks in a row fail their trials, the step's sound ranks that are still waiting lose it too. A step in which only some ranks are deadly still costs up to five deaths for each of those: 17 to 26 for six ranks of twelve, in 12 seeds, with no sound sample lost.
 
 **Test.** `test_a_deadly_step_costs_a_few_deaths_however_many_ranks_put_it` and the two after it, in `tests/stager/test_blame.py`.

@@ -139,7 +139,8 @@ class Batcher:
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest + waiting]
         buffer.give_back(self._carried)
-        buffer.fatal_puts.note_served(batch, session.trainer)
+        if buffer.fatal_puts.has_cases or any(draw.is_apart for draw in batch):
+            buffer.fatal_puts.note_served(batch, session.trainer)
         return batch, nbytes
 
     def within_s(self, session: TrainerSession, samples: int, nbytes: int) -> float:
@@ -254,10 +255,13 @@ class Batcher:
         if not apart:
             return draws
         is_full = self._buffer.fill > HUNGRY_FILL  # before the search, which empties it for a moment
+
+        def lacks_a_new_trial() -> bool:
+            fresh = [draw for draw in apart if draw.fresh]
+            return bool(fresh) and all(map(puts.has_failed, fresh))
+
         while self._buffer.ready and (
-            missing := max(
-                count_of(draws) - count_of(kept) - 1, int(all(d.fresh and puts.has_failed(d) for d in apart))
-            )
+            missing := max(count_of(draws) - count_of(kept) - 1, int(lacks_a_new_trial()))
         ):
             if count_of(apart) > MOST_SET_APART * count_of(draws) or not (more := self._buffer.draw(missing)):
                 break
@@ -267,7 +271,8 @@ class Batcher:
         def turn(draw: Draw) -> tuple[bool, bool, int, bool, int]:
             _, _, died = next(deaths.counts(draw.block.deaths, draw.lo, draw.hi))
             waits, failures = puts.turn(draw, session.trainer)
-            return waits, not draw.fresh, failures, puts.has_failed(draw), died
+            # A drain waits for the fresh ones. But a replay is likelier to give the control that they need.
+            return waits, draw.fresh != puts.has_control, failures, puts.has_failed(draw), died
 
         apart.sort(key=turn)
         most, assignment = 1 if kept else FEWEST_SAMPLES, self._view.assignment

@@ -71,6 +71,10 @@ class FatalPuts:
             set()
         )  # samples in trials. A replay can be drawn again meanwhile.
 
+    @property
+    def has_cases(self) -> bool:
+        return bool(self._cases)
+
     def accused(self, block: StoredBlock, fresh: bool) -> tuple[Accused, Accused]:
         """Its put, and its step."""
         put = block.span.put
