@@ -110,10 +110,12 @@ def test_no_thinning_takes_a_long_sample_that_waits():
 
 def test_samples_that_may_have_killed_go_one_to_a_batch():
     node = warmed(SIZE, samples=3200)
+    marked = set()
     for block in list(node.buffer.queue)[::4]:
         block.deaths = Death(14, 16, 1), Death(14, 16, 2)
+        marked.add(block.span)
     apart = [
-        sum(max(0, draw.hi - max(14, draw.lo)) for draw in draws if draw.fresh and draw.block.deaths)
+        sum(max(0, draw.hi - max(14, draw.lo)) for draw in draws if draw.fresh and draw.block.span in marked)
         for draws, _, _ in node.train(100, seconds)
     ]
     assert max(apart) == 1 and sum(apart) > 20
