@@ -59,9 +59,10 @@ class BatchServer:
             return
         if buffer.undone.held_back_kinds:  # or be about to prove outdated: see past/outdated.py
             return
+        is_expiring = bool(hungry) and self._has_expiring_samples()
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
-            if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):
+            if not (self._batches or is_expiring) and buffer.ready and self._awaits_a_mix(waited_s):
                 return
             size, exact = self.batcher.usual_size(session), session.supply.exact
             # Its stock was handed over in its absence. With replays in its hands, it would be gone again
@@ -78,6 +79,7 @@ class BatchServer:
                     return
                 yield from self._draw(session, *choice)
                 continue
+            is_due |= is_expiring
             is_enough = buffer.ready >= max(buffer.fresh_in(size), size - buffer.seen if exact else 0)
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
@@ -114,8 +116,13 @@ class BatchServer:
             if any(draw.fresh and draw.block.born < view.host.now() - max_age_s for draw in batch.draws)
         }
 
+    def waiting(self, sessions: Iterable[TrainerSession]) -> float:
+        """For `IntakeMeter`: the samples that wait, beyond those that must for batches to be whole."""
+        buffer = self._buffer
+        return self.waiting_bytes(sessions) / buffer.sample_bytes - buffer.gathering.count()
+
     def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
-        """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""
+        """Trainers that a shortlist keeps busy show their pace, whatever the stock."""
         is_busy = self.batcher.shortlist.choices_s and all(each.supply.batches for each in sessions)
         return math.inf if is_busy else 0.0 if self._awaits_a_shape else self._buffer.ready_bytes
 
@@ -138,7 +145,7 @@ class BatchServer:
         assert self._view.assignment is not None
         stocking, buffer = self._view.assignment.samples.stocking, self._buffer
         intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
-        if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
+        if stocking.level_s and buffer.ready < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
         return buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S
 
@@ -163,9 +170,19 @@ class BatchServer:
 
     def _cannot_wait(self, shape: Shape) -> bool:
         """Its kind has gone on to other shapes, or its samples would soon be dropped as too old."""
-        (kind, schema), (first, last) = shape, self._buffer.shapes.ends(shape)
+        (kind, schema), (_, last) = shape, self._buffer.shapes.ends(shape)
         has_ceased = self._buffer.schemas[kind] != schema and self._buffer.queue.is_overdue(last)
-        return has_ceased or 0 < self._view.config.drops.max_age_s < 2 * (self._view.host.now() - first.born)
+        return has_ceased or self._is_expiring(shape)
+
+    def _has_expiring_samples(self) -> bool:
+        """Then to wait for a fuller or a better mixed batch would lose them."""
+        return self._view.config.drops.max_age_s > 0 and any(
+            map(self._is_expiring, self._buffer.shapes.samples)
+        )
+
+    def _is_expiring(self, shape: Shape) -> bool:
+        first, _ = self._buffer.shapes.ends(shape)
+        return 0 < self._view.config.drops.max_age_s < 2 * (self._view.host.now() - first.born)
 
     def _would_stand_idle(self, session: TrainerSession) -> bool:
         """Fresh samples may yet come, so replays take their place only when this holds."""
@@ -176,13 +193,14 @@ class BatchServer:
         self, session: TrainerSession, fill: bool, form: dict[str, bytes] | None = None
     ) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer = self._view, self._buffer
-        wanted = buffer.fresh_in(self.batcher.usual_size(session))
+        wanted = buffer.fresh_in(size := self.batcher.usual_size(session))
         ready = buffer.shapes.count(form) if form else buffer.ready
         filled_share, scale = 1 - ready / wanted if fill else 0.0, self.batcher.scale(session)
         draws, nbytes = self.batcher.draw(session, fill, form)
         if not draws:
             return
         self._allowance.charge(draws)
+        buffer.gathering.note_batch(size, count_of([draw for draw in draws if draw.fresh]))
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
