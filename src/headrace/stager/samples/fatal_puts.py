@@ -31,14 +31,14 @@ MOST_NOTED = 512  # cases
 REST_GRADIENTS = 4  # for each trial that has failed
 
 
-class Step(NamedTuple):
+class StepOfKind(NamedTuple):
     member: int
     step: int
     kind: str
     attempt: tuple[int, int] | None  # its start and rewinds, since a repeat may be sound
 
 
-Accused = tuple[PutId | Step, bool]  # and whether it is that one's fresh samples
+Accused = tuple[PutId | StepOfKind, bool]  # and whether it is that one's fresh samples
 
 
 @dataclass(slots=True)
@@ -79,7 +79,7 @@ class FatalPuts:
         """Its put, and its step."""
         put = block.span.put
         attempt = (block.attempt.start, block.attempt.rewinds) if block.attempt else None
-        return (put, fresh), (Step(self._member_of(put.rank), put.step, put.kind, attempt), fresh)
+        return (put, fresh), (StepOfKind(self._member_of(put.rank), put.step, put.kind, attempt), fresh)
 
     def _cases_of(self, block: StoredBlock, fresh: bool) -> list[_Case]:
         if not self._cases:
