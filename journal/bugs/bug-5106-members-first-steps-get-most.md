@@ -6,8 +6,12 @@
 
 **Cause.** A new ring's keep rate is 1 until its feeder has taken it. And the demand dipped whenever members changed, so the rate jumped.
 
-**Fix.** The feeder applies the run's rate to what a ring took before it was first steered, and seats keep the demand steady ([5104](bug-5104-short-members-are-never-shed.md)). All ten steps are now used 1,174 to 1,188 times. To apply the rate to every put would have made receipts and the ledger disagree at each fall of the rate. A first put that the ring or the deadline cut is left as it is, so that its receipt's reasons hold.
+**Fix.** In an ensemble the feeder shows its rate in the name of a socket, which a rank reads as it opens, with no wait (`ring/rate_gauge.py`, and in C). Seats keep the demand steady ([5104](bug-5104-short-members-are-never-shed.md)). All ten steps are now used 1,344 to 1,354 times.
 
-**Test.** `tests/producer/test_ring.py`, and `tests/simulator/test_traffic.py`.
+**What failed.** At first the feeder thinned what a ring had taken before it was steered. The steps were as even, but the ledger then called `keep_rate` what a receipt called kept, and the two must agree.
 
-**Cost.** The ledger may call `keep_rate` what such a put's receipt calls kept. The judges allow that for those puts alone.
+**Left.** A rank that is no member does not look, so the first put after its restart may be kept whole, at a true chance of 1. So may a member's, if its feeder is down.
+
+**Test.** `tests/producer/test_members.py`, for Python and C; and `tests/simulator/test_traffic.py`.
+
+**Cost.** A member's rank reads `/proc/net/unix` as it opens, for at most 20 ms of processor time. An ensemble's feeder has one more socket.

@@ -9,6 +9,7 @@ from headrace import HeadraceError
 from headrace.core.settings.config import MB
 from headrace.core.stored.records import RankClosed, RankOpened
 from headrace.feeder import feeder
+from headrace.ring.rate_gauge import shown_keep_rate
 from tests.producer.rig import each_client
 
 ENSEMBLE = "[simulation]\nranks = 40\nranks_per_member = 4\n"
@@ -108,3 +109,14 @@ def test_a_ring_that_was_left_gives_back_its_reserve_before_any_sample(make_worl
     world.publish(world.groups)
     world.until(lambda: all(receipt.staged for receipt in receipts))
     assert all(world.delivered(receipt) == {n: {"x": b"\1" * 5000} for n in (0, 1)} for receipt in receipts)
+
+
+@each_client
+def test_a_member_knows_the_keep_rate_before_its_feeder_has_taken_its_ring(make_world):
+    world = make_world(ENSEMBLE)
+    world.feeder()
+    for member, keep_rate in enumerate((0.125, 0.0, 1.0, 0.5)):
+        world.keeper.assignment.keep_rate = keep_rate
+        world.until(lambda keep_rate=keep_rate: shown_keep_rate(world.run, "node") == keep_rate)
+        # The feeder stands still from here on.
+        assert world.producer(0, member=member).put(0, x=np.zeros(80)).kept == 80 * keep_rate

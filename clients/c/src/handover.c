@@ -228,6 +228,20 @@ static int64_t read_gauge(const char *row, const char *address, const Settings *
     return strcmp(suffix, strcat(expected, "\n")) ? -1 : mib * MB;
 }
 
+double hr_shown_keep_rate(const Handover *handover, const Settings *settings) {
+    const double parts = 1e8, give_up_at = worked_s() + 0.02;
+    char line[256], address[64];
+    strcpy(write_half_in_hex(stpcpy(address, "@headrace-"), &handover->address_key), "=rate");
+    FILE *listing = fopen("/proc/net/unix", "re");
+    if (!listing) return 1;
+    uint64_t ring;
+    int64_t shown = -1;
+    for (int lines = 1; shown < 0 && fgets(line, sizeof line, listing) && (lines % 64 || worked_s() < give_up_at); lines++)
+        shown = read_gauge(line, address, settings, &ring);
+    fclose(listing);
+    return shown < 0 ? 1 : (double)(shown / MB) / parts;
+}
+
 Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
     Neighbours found = {0};
     char line[256], address[64];

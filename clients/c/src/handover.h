@@ -40,6 +40,9 @@ typedef struct {
 
 Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s);
 
+/* As shown_keep_rate in ring/rate_gauge.py. */
+double hr_shown_keep_rate(const Handover *handover, const Settings *settings);
+
 /* As let_go_of_header in ring/handover.py. */
 void hr_let_go_of_header(const Handover *handover);
 

@@ -292,6 +292,8 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     *opened = producers = out;
     unlock();
     const Settings *settings = &out->rank.settings;
+    if (settings->ranks_per_member) /* before the offer, since from then on its feeder steers the ring */
+        atomic_store(&out->rank.writer.ring->header.keep_rate, hr_shown_keep_rate(&out->handover, settings));
     if (!hr_ring_doorbell(&out->handover) || (settings->ranks && settings->rank >= settings->ranks))
         hr_leave_note(settings, out->rank.writer.incarnation);
     hr_read_notes(&out->rank.share, settings);

@@ -135,6 +135,11 @@ class Feeder:
         return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
 
     @property
+    def keep_rate(self) -> float | None:
+        """None until its keepers have spoken."""
+        return self._news.keep_rate if self._news else None
+
+    @property
     def is_stalled(self) -> bool:
         """Whether it has lost samples as `lagged` while sending none, and still holds some up."""
         is_behind = self._backlog.load > 0 or self._event_buffer.full

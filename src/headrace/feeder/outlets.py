@@ -135,6 +135,13 @@ class Outlets:
             if feeder is self._first or not feeder.has_signed_off:
                 feeder.report_starts([start])
 
+    @property
+    def keep_rate(self) -> float:
+        """What a new ring is about to be told."""
+        feeders = self._first, *(outlet.feeder for outlet in self._outlets.values())
+        rates = (feeder.keep_rate for feeder in feeders if not feeder.is_stalled)
+        return max((rate for rate in rates if rate is not None), default=1.0)
+
     def goes_on(self) -> bool:
         """For a first run that has stopped: whether the stream goes on without it."""
         if self._outlasts_first is None:

@@ -32,6 +32,7 @@ from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_ring
 from headrace.ring.layout import count_unread
 from headrace.ring.lost_calls import calls_of_node
 from headrace.ring.notes import notes_of_node
+from headrace.ring.rate_gauge import RateGauge
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.ring.unread import name_of_ring, unread_rings
 from headrace.transport import local
@@ -44,6 +45,7 @@ MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
 LAST_PUT_S = 1.0  # for a put that was under way when its ring was refused
 SIGNAL_S, UNREAD_S, FOREIGN_S = 0.2, 0.5, 2.0  # between looks for each
+SHOW_RATE_S = 0.25
 EMPTIED_AT_ONCE_BYTES = 16 << 20
 MOST_LINGERING = 16  # finished rings that are still mapped, between two collections of garbage
 OUTDATED = "The run closed and was resumed without this feeder"
@@ -154,6 +156,8 @@ class FeederService:
         self.feeder.ring_memory = RingMemory.of(run.config, node_bytes())
         self.feeder.take_last_rings = self._take_last_rings
         self.outlets = Outlets(host, run, node, ip, self.feeder)
+        self._rate_gauge = RateGauge(run, node) if run.config.simulation.ranks_per_member else None
+        host.after(SHOW_RATE_S, self._show_rate)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
         self.feeder.report_calls(calls_of_node(run, node))
@@ -168,6 +172,11 @@ class FeederService:
             self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
         self.feeder.spanning.listen = lambda receiver, limit: host.listen(f"{ip}:0", receiver, limit=limit)
+
+    def _show_rate(self) -> None:
+        if self._rate_gauge:
+            self._rate_gauge.show(self.outlets.keep_rate)
+            self._host.after(SHOW_RATE_S, self._show_rate)
 
     def has_ranks(self) -> bool:
         return bool(self._ranks)
@@ -248,6 +257,9 @@ class FeederService:
 
     def close(self) -> None:
         self._names.stop()
+        if self._rate_gauge:
+            self._rate_gauge.close()
+            self._rate_gauge = None
         self.outlets.close()
         self._notes.finish()
         if (

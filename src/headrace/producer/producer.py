@@ -56,6 +56,7 @@ from headrace.ring.layout import (
 from headrace.ring.lost_calls import leave_calls
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import LIMIT_US, note_overrun
+from headrace.ring.rate_gauge import shown_keep_rate
 from headrace.ring.unread import describe_ring, folder_of_node, name_of_ring
 from headrace.transport.machine import RAM_BYTES, address_space_left, core_waits_s, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
@@ -169,6 +170,8 @@ class Producer:
         self._rank = Rank(
             opened.config, rank, self._memory, geometry, self._stopwatch, Random(), remind, share.most_bytes
         )
+        if opened.config.simulation.ranks_per_member:
+            self._rank.writer.begin_at(shown_keep_rate(opened, node))
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._rank.writer.note_start(start, time.time())
         self._rank.go_on_from(histories_of((self._directory, opened.config.run.id, rank, start)))

@@ -87,9 +87,9 @@ class Sign:
 class Gauge:
     """Shows the node's other ranks what a ring takes. Nobody can call it, as it does not listen."""
 
-    def __init__(self, run: Run, node: str | None, ring: int) -> None:
-        """`ring` is its file's inode."""
-        self._address, self._key, self._ring = socket_address(run, node), _ring_key(run), ring
+    def __init__(self, run: Run, node: str | None, ring: int, suffix: str = "") -> None:
+        """`ring` is its file's inode. Gauges with another `suffix` show something else: see rate_gauge.py."""
+        self._address, self._key, self._ring = socket_address(run, node) + suffix, _ring_key(run), ring
         self._socket: socket.socket | None = None
         self._shown = -1
 

@@ -83,6 +83,10 @@ class RingWriter:
         rate = self._ring.header_floats[ring.KEEP_RATE]
         return rate if 0 <= rate <= 1 else 1.0
 
+    def begin_at(self, keep_rate: float) -> None:
+        """Only before the ring is offered, since from then on its feeder steers it."""
+        self._ring.header_floats[ring.KEEP_RATE] = keep_rate
+
     @property
     def stopped(self) -> bool:
         return bool(self._header[ring.STOPPED])
