@@ -21,7 +21,7 @@ MOST_VACANT, MOST_LATENESS = 1024, 3  # seats; and as in `Rhythm.lateness`, beyo
 Flow = tuple[float, float]  # a period, and an amount a second for each unit of keep rate
 
 
-class Seat:
+class RankSeat:
     def __init__(self) -> None:
         self.samples, self.nbytes = Demand(), Demand()
         self.is_new_rank = True  # which has yet to put
@@ -90,20 +90,20 @@ class NodeFlows(NamedTuple):
 
 class NodeDemand:
     def __init__(self) -> None:
-        self._taken: dict[Seat, None] = {}
-        self._vacant: list[Seat] = []  # the last to be left is taken first, so that spare ones fade
+        self._taken: dict[RankSeat, None] = {}
+        self._vacant: list[RankSeat] = []  # the last to be left is taken first, so that spare ones fade
 
-    def add_seat(self) -> Seat:
-        self._taken[seat := Seat()] = None
+    def add_seat(self) -> RankSeat:
+        self._taken[seat := RankSeat()] = None
         return seat
 
-    def take_vacant_seat(self) -> Seat | None:
+    def take_vacant_seat(self) -> RankSeat | None:
         if not self._vacant:
             return None
         self._taken[seat := self._vacant.pop()] = None
         return seat
 
-    def vacate(self, seat: Seat) -> None:
+    def vacate(self, seat: RankSeat) -> None:
         del self._taken[seat]
         seat.is_new_rank = True
         self._vacant.append(seat)
