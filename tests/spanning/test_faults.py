@@ -10,6 +10,7 @@ from msgspec.structs import replace as replace_in
 
 from headrace.core.attempts import RankAttempt
 from headrace.core.census import misfit
+from headrace.core.columns import POSITION
 from headrace.core.messages import LentPieces, WantMorePieces, WantPieces
 from headrace.core.settings.config import Config, SimulationSettings, TrainingSettings
 from headrace.core.stored.records import Phase, Reason
@@ -155,6 +156,18 @@ def test_a_step_whose_boxes_take_every_slot_does_not_keep_them_for_good():
             receipt = rank.put(step, KIND, {"origin": (at,), "u": np.zeros(40 // boxes)})
         nodes.run(1)
     assert receipt.kept == 40 and nodes.sentences == []
+
+
+def test_another_kinds_puts_that_find_no_slot_cost_no_joined_sample():
+    nodes = Nodes(2)
+    ranks = [nodes.rank(n, n, slots=64, **tiles((60,), (30,), halo=1, edge="repeat")) for n in range(2)]
+    for step in range(5):
+        for rank in ranks:
+            assert rank.put(step, KIND, {"origin": (30 * rank.rank,), "u": np.zeros(30)}).kept
+            others = [rank.put(step, "other", {POSITION: np.zeros((1, 1), int)}) for _ in range(100)]
+            assert any(receipt.dropped for receipt in others)
+        nodes.run(2)
+    assert sum(put.kind == KIND for put in nodes.delivered) == 10
 
 
 def test_a_box_that_was_not_copied_drops_what_spans_it_at_once_and_nothing_else():

@@ -227,7 +227,7 @@ static headrace_status begin_step(Rank *rank, const Put *put) {
     }
     rank->step = put->entry.step;
     rank->has_forgotten_step = false;
-    rank->step_bytes = rank->looks_left = 0;
+    rank->step_bytes = rank->looks_left = rank->counted_domains = 0;
     hr_begin_chains_step(&rank->chains, rank->step, rank->budget.number);
     return HEADRACE_OK;
 }
@@ -447,10 +447,13 @@ static headrace_receipt make_receipt(int64_t rank, const PutEntry *entry, const 
     };
 }
 
-static void tally(Writer *writer, const Kind *kind, headrace_receipt *receipt) {
+static int64_t bit_of(const Kind *kind) { return INT64_C(1) << XXH3_64bits(kind->name, strlen(kind->name)) % 63; }
+
+static void tally(Rank *rank, const Kind *kind, headrace_receipt *receipt) {
+    Writer *writer = &rank->writer;
     bool has_ids = receipt->offered && hr_is_matched_by_id(&kind->declared);
-    hr_tally(writer, receipt->step, receipt->offered,
-             has_ids ? INT64_C(1) << XXH3_64bits(kind->name, strlen(kind->name)) % 63 : 0);
+    if (hr_has_domain(&kind->declared)) rank->counted_domains |= bit_of(kind);
+    hr_tally(writer, receipt->step, receipt->offered, rank->counted_domains | (has_ids ? bit_of(kind) : 0));
     receipt->serial = -writer->tallied.serial; /* negated, as no entry's is */
     receipt->slot = writer->tallied.samples;
 }
@@ -506,7 +509,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put, const headrace_field *gi
         receipt.slot = hr_publish_put(writer, *entry);
         receipt.serial = writer->serial;
     } else {
-        tally(writer, put->kind, &receipt);
+        tally(rank, put->kind, &receipt);
     }
     return receipt;
 }

@@ -20,6 +20,7 @@ typedef struct {
     Spells spells;
     bool was_brief; /* the latest put copied nothing, and came after many others of its step */
     int64_t step, step_bytes;
+    int64_t counted_domains; /* as in producer/rank.py */
     int64_t asked;      /* how many draws headrace_wants has made */
     int64_t looks_left; /* that this step may spend on reclaiming */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */

@@ -45,7 +45,7 @@ from headrace.feeder.loans import SLOTS_A_PUT, BoxLoan, Loans
 from headrace.feeder.windows import WholeCopy
 from headrace.ring import anchors
 from headrace.ring.declaration import Recipe
-from headrace.ring.layout import CUT_REASONS, PutEntry, TallyEntry
+from headrace.ring.layout import CUT_REASONS, PutEntry, TallyEntry, kind_bit
 from headrace.ring.reader import RingReader
 
 ROOM_BYTES = 64 * MB
@@ -155,8 +155,9 @@ class Spanning:
         self._tick_in(0)
 
     def skip(self, ring: RingReader, tally: TallyEntry) -> None:
-        for loans in self._loans.values():
-            if (holder := loans.holders.get(ring)) and not holder.has_left and tally.last_step >= holder.step:
+        for history, loans in self._loans.items():
+            holder = loans.holders.get(ring) if tally.id_kinds & kind_bit(history.kind) else None
+            if holder and not holder.has_left and tally.last_step >= holder.step:
                 if holder.tallied and holder.tallied[-1].start == tally.first_step:
                     holder.tallied.pop()
                 holder.tallied.append(range(tally.first_step, tally.last_step + 1))

@@ -70,6 +70,9 @@ class Rank:
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
         self.step: int | None = None
         self._forgotten_step = NO_STEP  # the present one, if a further put of it is another attempt
+        self._counted_domains = (
+            0  # their bits, in this step. A box with no samples begins no tally by itself.
+        )
         self.kinds = Kinds(config, rank, self.writer)
         self.draws = Draws(self.writer, self.budget, self.incarnation)
         self.arguments = Arguments(rank, self.kinds, self.draws, self.budget, stopwatch)
@@ -214,6 +217,7 @@ class Rank:
             if is_again or step < self.step:
                 self.incarnation, self._room.chains = self.incarnation + 1, Chains()  # see layout.attempt_of
         self.step = self.arguments.step = step
+        self._counted_domains = 0
         self.arguments.boxes, self._forgotten_step = set(), NO_STEP
         self._room.begin_step(step)
 
@@ -289,7 +293,10 @@ class Rank:
     def _count(self, step: int, kind: str, first: int, samples: int, cut: Cut | None) -> Receipt:
         """For a put that gets no slot."""
         has_ids = samples and cut and cut.match and cut.id_field
-        serial, tallied = self.writer.tally(step, samples, ring.kind_bit(kind) if has_ids else 0)
+        if cut and cut.domain:
+            self._counted_domains |= ring.kind_bit(kind)
+        kinds = self._counted_domains | (ring.kind_bit(kind) if has_ids else 0)
+        serial, tallied = self.writer.tally(step, samples, kinds)
         return Receipt(
             self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None,
             serial, tallied,

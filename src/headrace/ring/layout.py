@@ -107,7 +107,7 @@ class TallyEntry(NamedTuple):
     first_step: int
     last_step: int
     samples: int
-    id_kinds: int = 0  # has the `kind_bit` of each kind among them whose rows are matched by id
+    id_kinds: int = 0  # has the `kind_bit` of each kind among them that has a domain, or ids
 
 
 class RelayedEntry(NamedTuple):
