@@ -18,8 +18,8 @@
 
 **Cause.** It laid out all tiles before it looked at the room, and then counted about half of what that took.
 
-**Fix.** A put is joined in parts (7105), whose size is chosen from the room before anything is made. The count now has each box's real parts, the joiner's copy of them, and what sorting takes. A part whose cells do not fit is halved, so a put is refused only if one sample does not fit.
+**Fix.** A put is joined in parts (7105), whose size is chosen from the room before anything is made. The count now has each box's real parts, the joiner's copy of them, and what sorting takes. A part whose cells or particles do not fit is halved, so a put is refused only if one sample does not fit.
 
-**Left.** The order of a weighted put's winners is made at once and is not charged: 8 bytes each, for at most 4,194,304. Borrowed particles are charged only as they come, and a part whose particles do not fit is dropped, not halved.
+**Left.** The order of a weighted put's winners is made at once and is not charged: 8 bytes each, for at most 4,194,304. Borrowed particles are charged only once they have come, so one part's may pass the bound for a moment before it is halved.
 
 **Tests.** `test_a_backlog_of_boxes_does_not_feed_its_rings_growth` and `test_a_put_that_is_too_large_for_the_stated_memory_is_joined_in_parts` in `tests/spanning/test_crowding.py`.

@@ -5,6 +5,7 @@ from itertools import pairwise, product
 import numpy as np
 import pytest
 
+from headrace.core.settings.config import Config, SimulationSettings
 from tests.meshes.bench import MB
 from tests.puts.cases import KIND
 from tests.puts.play import Feeders
@@ -101,3 +102,15 @@ def test_every_particle_has_its_targets_whichever_rank_it_goes_to(seed, count):
             its_cells = np.stack([cells[step + ahead][ids] for ahead in later], 1)
             assert np.array_equal(sample[f"target/{species}/cell"], its_cells)
         assert np.array_equal(sample["target/e/v"], sample["e/v"][:, None] + np.array(later) / 8)
+
+
+def test_a_put_whose_borrowed_particles_do_not_fit_is_joined_in_smaller_parts():
+    feeders = Feeders(2, Config(simulation=SimulationSettings(memory_mb=256)))
+    declared = {"domain": (8, 64), "tile": (4, 4), "halo": 1, "periodic": True, "particles": {"e": "cell"}}
+    cells = np.indices((4, 64)).reshape(2, -1).T.repeat(100, 0)
+    for number, feeder in enumerate(feeders.feeders):
+        feeder.spanning.room_bytes = lambda: 100_000
+        values = {"origin": (4 * number, 0), "u": np.zeros((4, 64)), "e": {"cell": cells + (4 * number, 0)}}
+        feeders.rank(number, number, **declared).put(0, KIND, values)
+    feeders.run(5)
+    assert len(feeders.samples) == 32 and not feeders.sentences

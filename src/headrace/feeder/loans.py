@@ -5,8 +5,8 @@ feeder that inherits the ring lends it again.
 """
 
 import math
-from collections import deque
-from collections.abc import Container, Iterator
+from collections import Counter, deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
 
@@ -82,6 +82,7 @@ class Loans:
         self.listed_at = now  # when it last did, by the clock of spanning.py
         self.is_in_the_way = False  # of later starts or members, so it waits no more once its ranks are gone
         self._steps: dict[int, LentStep] = {}
+        self._needed = Counter[int]()  # by step: how many of this node's puts have yet to send it
         self._freed_below = 0
         self._last_layouts: deque[bytes] = deque(maxlen=2)  # of the steps that were freed last
         self._union: tuple[frozenset[bytes], bytes] = frozenset(), b""  # some layouts, and all their boxes
@@ -105,6 +106,16 @@ class Loans:
         is_short = len({holder.ring.rank for holder in holders}) < self._declared_ranks
         is_done = all(holder.has_finished and not holder.is_running for holder in holders)
         return is_short and is_done and self.mark.is_beginning
+
+    @property
+    def needs_from(self) -> int:
+        return min(self._needed, default=END)
+
+    def need(self, steps: list[int], change: int) -> None:
+        for step in steps:
+            self._needed[step] += change
+            if not self._needed[step]:
+                del self._needed[step]
 
     def add(self, ring: RingReader, loan: BoxLoan, box: Box | None, cells: int) -> None:
         if (holder := self.holders.get(ring)) is None:
@@ -171,11 +182,11 @@ class Loans:
             while holder.loans and (copy := holder.loans[0].copy) and copy.put_at < put_before:
                 _give_back(holder, holder.loans.popleft())
 
-    def spare(self, holder: Holder, needed: Container[int], read_before: float) -> list[BoxLoan]:
+    def spare(self, holder: Holder, read_before: float) -> list[BoxLoan]:
         """Those that only other nodes can want: the holder's windows have gone past them."""
         before = holder.step - self.cut.later_steps * self.cut.target_after
         old = takewhile(lambda loan: loan.step < before and loan.read_at < read_before, holder.loans)
-        return [loan for loan in old if loan.step not in needed]
+        return [loan for loan in old if loan.step not in self._needed]
 
     def give_back_early(self, holder: Holder, loans: set[BoxLoan]) -> None:
         early = [loan for loan in holder.loans if loan in loans]
@@ -183,7 +194,7 @@ class Loans:
         for loan in early:
             _give_back(holder, loan)
 
-    def lending(self, needs_from: int, is_stopped: bool, has_room: bool) -> Lending:
+    def lending(self, is_stopped: bool, has_room: bool) -> Lending:
         """Once the run has stopped, nobody is to wait for a rank's later steps."""
         holders, layouts, steps = self.holders.values(), dict[bytes, int](), []
         reached = min((END if holder.has_left else holder.step for holder in holders), default=END)
@@ -207,8 +218,9 @@ class Loans:
         is_running = any(holder.is_running for holder in holders)
         is_running = not is_stopped and (is_running or (self.may_lack_a_late_rank and not self.is_in_the_way))
         return Lending(
-            self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, needs_from, tallied,
-            len({holder.ring.rank for holder in holders}), self._declared_ranks, can_wait, is_running,
+            self.history, self.cut.domain, self._union[1], [*layouts], steps, reached, self.needs_from,
+            tallied, len({holder.ring.rank for holder in holders}), self._declared_ranks, can_wait,
+            is_running,
         )  # fmt: skip
 
 

@@ -206,11 +206,9 @@ class Spanning:
         self._lender.hang_up(inf)
 
     def lendings(self) -> list[Lending]:
-        needs_from, crowded = self._needs_from(), self._over_half()
+        crowded = self._over_half()
         return [
-            loans.lending(
-                needs_from.get(loans, END), self._is_stopped, crowded.keys().isdisjoint(loans.holders)
-            )
+            loans.lending(self._is_stopped, crowded.keys().isdisjoint(loans.holders))
             for loans in self._loans.values()
         ]
 
@@ -267,12 +265,6 @@ class Spanning:
     def _unjoined(self) -> list[PutAssembly]:
         return [each for each in (*self._due, *self._gathering) if not each.is_over]
 
-    def _needs_from(self) -> dict[Loans, int]:
-        needs_from: dict[Loans, int] = {}
-        for assembly in self._assemblies.values():
-            needs_from[assembly.loans] = min(needs_from.get(assembly.loans, END), assembly.steps[0])
-        return needs_from
-
     def _heed(self, loans: Loans, mark: LendingMark, is_teller: bool) -> None:
         loans.mark = mark
         for sentence in mark.misfits if is_teller else ():
@@ -295,12 +287,12 @@ class Spanning:
                 later.add(loans.history.simulation)
 
     def _free(self) -> None:
-        needs_from, crowded = self._needs_from(), self._over_half()
+        crowded = self._over_half()
         for history, loans in list(self._loans.items()):
-            needed = needs_from.get(loans, END)
+            needed = loans.needs_from
             # By now the leader would have named it, if another node had it too.
             if self._clock_s > loans.listed_at + patience_s(self._every_s):
-                own = [loans.lending(needed, self._is_stopped, crowded.keys().isdisjoint(loans.holders))]
+                own = [loans.lending(self._is_stopped, crowded.keys().isdisjoint(loans.holders))]
                 self._heed(loans, loans.census.count(own, self._clock_s, self._patience_s), is_teller=True)
             loans.free_below(min(needed, loans.mark.below))
             if loans.has_ended and loans.is_empty and needed == END:
@@ -332,13 +324,13 @@ class Spanning:
             most_bytes, most_puts = _half_of(ring)
             spare = []
             for loans, holder in zip(histories, holders, strict=True):
-                needed = {s for each in self._assemblies.values() if each.loans is loans for s in each.steps}
-                spare += loans.spare(holder, needed, self._host.now() - self._patience_s / 2)
+                spare += loans.spare(holder, self._host.now() - self._patience_s / 2)
             spare.sort(key=lambda loan: loan.copy.put_at if loan.copy else 0.0)
             while spare and spare[-1].nbytes <= most_bytes and most_puts:
                 most_bytes, most_puts = most_bytes - spare.pop().nbytes, most_puts - 1
-            for loans, holder in zip(histories, holders, strict=True):
-                loans.give_back_early(holder, set(spare))
+            if early := set(spare):
+                for loans, holder in zip(histories, holders, strict=True):
+                    loans.give_back_early(holder, early)
 
     def _tick_in(self, delay_s: float) -> None:
         if (at := self._host.now() + delay_s) < self._tick_at:
@@ -439,6 +431,8 @@ class Spanning:
                 self._borrowed_bytes + more,
             )
             if self._config.simulation.memory_mb and assembly.room_bytes > (room := self.room_bytes()):
+                if len(assembly.corners) > 1:
+                    return self._go_on(assembly, len(assembly.corners) // 2)
                 assembly.sentence = _too_large(assembly.first.put.kind, assembly.room_bytes, room)
                 assembly.refusal = Reason.PIECE_DROPPED
         self._conclude(assembly)
@@ -477,6 +471,7 @@ class Spanning:
 
     def _keep(self, assembly: PutAssembly) -> None:
         self._assemblies[assembly.first] = assembly
+        assembly.loans.need(assembly.steps, +1)
         assembly.first.on_released = partial(self._release, assembly)
 
     def _go_on(self, assembly: PutAssembly, most_tiles: int) -> None:
@@ -489,6 +484,7 @@ class Spanning:
         """Its samples have left, or been dropped."""
         self._end(assembly)
         del self._assemblies[assembly.first]
+        assembly.loans.need(assembly.steps, -1)
         self._borrowed_bytes, self._lacks_room = self._borrowed_bytes - assembly.room_bytes, False
         if self._due:
             self._tick_in(0)
