@@ -110,7 +110,8 @@ def test_a_put_whose_borrowed_particles_do_not_fit_is_joined_in_smaller_parts():
     cells = np.indices((4, 64)).reshape(2, -1).T.repeat(100, 0)
     for number, feeder in enumerate(feeders.feeders):
         feeder.spanning.room_bytes = lambda: 100_000
-        values = {"origin": (4 * number, 0), "u": np.zeros((4, 64)), "e": {"cell": cells + (4 * number, 0)}}
+        origin = 4 * number, 0
+        values = {"origin": origin, "u": np.zeros((4, 64)), "e": {"cell": cells + origin}}
         feeders.rank(number, number, **declared).put(0, KIND, values)
     feeders.run(5)
     assert len(feeders.samples) == 32 and not feeders.sentences

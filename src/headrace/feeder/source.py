@@ -36,8 +36,8 @@ from headrace.core.stored.records import (
     Unrecorded,
 )
 from headrace.feeder.backlog import Backlog
-from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
+from headrace.feeder.node_demand import NodeDemand, RankDemand
 from headrace.feeder.spanning import Spanning
 from headrace.feeder.weights import PutWeights, WeightedOrder
 from headrace.feeder.windows import WholeCopy, Windows
@@ -81,7 +81,7 @@ class RingSource:
         self._spanning, self._member = spanning, config.simulation.member_of(reader.rank)
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops, self._seed = config.drops, config.run.seed
-        self.demand = Demand()
+        self.demand = RankDemand(NodeDemand())  # until its feeder seats it
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.on_closed: Callable[[RankClosed], None] = lambda _: None
@@ -89,7 +89,7 @@ class RingSource:
         self._worked_ms = LIMIT_US / 1e3  # likewise, in processor time, which matters only beyond that
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
-        self._windows = Windows(backlog, config, Holdout(config), self._gather)
+        self._windows = Windows(backlog, config, Holdout(config), partial(_gather, spanning))
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
@@ -167,6 +167,7 @@ class RingSource:
             self._open(self._incarnation)  # an inherited ring: the keeper should hear who has the rank now
         if ending or self.hung_up:
             self.ended = True
+            self.demand.close()
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
             how = reader.ending_once_gone
@@ -304,10 +305,6 @@ class RingSource:
         if self._spanning:
             self._spanning.skip(self.reader, tally)
 
-    def _gather(self, first: WholeCopy) -> None:
-        assert self._spanning
-        self._spanning.gather(first)
-
     def _write_tally(self, tally: TallyEntry, serial: int) -> None:
         self._skip(tally)
         if (serial, tally.samples) == self._tallied:
@@ -412,23 +409,26 @@ class RingSource:
                 weights = self._read_weights(entry, put, recipe, chunks[0][1])
                 chunks = chunks if weights else []  # and then its samples are corrupt
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        demand = entry.nbytes
+        demand, samples, step = entry.nbytes, float(put.count), (put.incarnation, put.step)
         if recipe and recipe.cut.domain:  # its box's share, whoever has the anchors
+            samples = recipe.cut.domain_tiles * cells / math.prod(recipe.cut.domain)
             demand = -(-recipe.cut_bytes(recipe.cut.domain_tiles, 0) * cells // math.prod(recipe.cut.domain))
             demand += particle_bytes * (1 + recipe.cut.later_steps)
         for number, count in enumerate(weights.counts[1:] if weights else (), 1):
             demand -= (heavy := entry.nbytes * count // put.count)
-            self.demand.note(put.incarnation, put.step, entry.put_at, heavy, (kind, weight * (1 << number)))
-        self.demand.note(put.incarnation, put.step, entry.put_at, max(0, demand), (kind, weight))
+            samples -= count
+            self.demand.note(step, entry.put_at, count, heavy, (kind, weight * (1 << number)))
+        self.demand.note(step, entry.put_at, max(0, samples), max(0, demand), (kind, weight))
         stored = dict(chunks)
+        kept_at, lagged_to = partial(self._kept_at, put, recipe, entry, chunks, weights), 0
         if share is None or share < entry.keep_share:  # another run wanted more
-            entry, chunks = own_part(
-                entry, chunks, share, partial(self._kept_at, put, recipe, entry, chunks, weights)
-            )
+            entry, chunks = own_part(entry, chunks, share, kept_at)
+        elif share > entry.keep_share and reader.was_stalled(place):  # so the rank did not copy for this run
+            lagged_to = kept_at(share)
         asked = (
             entry.wanted / put.count if recipe and recipe.cut.max_weight and put.count else entry.keep_share
         )
-        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked)
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked, lagged_to)
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
 
@@ -502,7 +502,13 @@ class RingSource:
         )
 
     def _write_offer(
-        self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry], asked: float
+        self,
+        place: Place,
+        entry: PutEntry,
+        put: PutId,
+        chunks: list[ChunkEntry],
+        asked: float,
+        lagged_to: int,
     ) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
@@ -514,7 +520,8 @@ class RingSource:
         for lo, hi, reason in (
             (intact, entry.kept, Reason.CORRUPT),
             (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
-            (entry.wanted, put.count, Reason.KEEP_RATE),
+            (entry.wanted, lagged_to, Reason.LAGGED),
+            (max(entry.wanted, lagged_to), put.count, Reason.KEEP_RATE),
         ):
             if lo < hi:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
@@ -560,6 +567,8 @@ class RingSource:
             self._spanning.add(reader, entry, cells, copy, held)
         elif recipe.cut.domain and held:
             return held.drop_unsent(Reason.CORRUPT)
+        if not recipe.cut.domain:
+            self._windows.shortfalls.note_put(copy.box, entry)
         self._windows.add(copy, held)
         if not held:
             copy.release()
@@ -601,6 +610,12 @@ class RingSource:
 
 def news_of_ending(how: Ending | None, was_told: bool) -> RankNews:
     return "finished" if how == "finished" else "failed_when_told" if was_told else "failed"
+
+
+def _gather(spanning: Spanning | None, first: WholeCopy) -> None:
+    """No method, since a cycle would keep a finished ring mapped."""
+    assert spanning
+    spanning.gather(first)
 
 
 def _add_holder(held: list[Held | Doubted], span: Span, holder: int) -> None:
