@@ -57,15 +57,28 @@ def test_it_leads_the_next_term_once_its_swap_is_in_and_until_it_hears_of_a_late
 
 
 @pytest.mark.parametrize(
-    ("phase", "segment", "bids"),
-    [(Phase.CLOSED, 7, True), (Phase.RUNNING, 8, True), (Phase.RUNNING, 7, False), (Phase.CLOSED, 6, False)],
+    ("phase", "segment", "serial", "bids"),
+    [
+        (Phase.CLOSED, 7, 40, True),
+        (Phase.RUNNING, 8, 40, True),
+        (Phase.RUNNING, 7, 50, True),
+        (Phase.RUNNING, 7, 40, False),
+        (Phase.CLOSED, 6, 40, False),
+        (Phase.CLOSED, 6, 60, False),  # it went on swapping after its close, but its backup was resumed
+    ],
 )
-def test_a_mark_that_was_copied_after_a_closed_runs_etcd_is_no_sign_of_loss(phase, segment, bids):
+def test_a_mark_that_was_copied_after_a_closed_runs_etcd_is_no_sign_of_loss(phase, segment, serial, bids):
+    """Any other that is ahead is one (I1)."""
     election = Election(Peers(1, 0, CommitPointer()), 1, 0.0, HighWater(serial=50, segment=7))
     assert ReadStore("") in election.step(TICK, 1.0)
-    found = CommitPointer(40, 3, 0, phase=phase, segment=FileRef("segment", segment, 1, 1))
+    found = CommitPointer(serial, 3, 0, phase=phase, segment=FileRef("segment", segment, 1, 1))
     effects = election.step(StoreRead((42, {POINTER_KEY: msgpack.encode(found)})), 1.0)
     assert (CompareAndSwap in map(type, effects), not election.error) == (bids, bids)
+
+
+def test_it_does_not_lead_from_an_etcd_that_is_behind_the_pointer_that_it_knows():
+    standby = Standby()
+    assert CompareAndSwap not in standby.read(replace(LAST_HEARD, serial=9)) and standby.election.error
 
 
 def test_it_does_not_lead_if_its_swap_is_refused():

@@ -35,6 +35,7 @@ from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import FIRST_READER_S, Keeper
 from headrace.keeper.replacing import Registrar, take_place
 from headrace.ledger.source import Source, noted_orders
+from headrace.protocol.log.election import HighWater
 from headrace.ring.endings import note_opening
 from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
@@ -334,7 +335,7 @@ class HighWaterWriter:
         self._run = replace(run, directory=Path(f"/proc/self/fd/{os.open(run.directory, os.O_RDONLY)}"))
         self._index, self._world, self._pointers = index, world, pointers
         self._last, self._due_at = pointers(), 0.0
-        self._serial = max(high_water(run, [index]).serial, self._last[0].serial)
+        self._reached = max(high_water(run, [index]), HighWater.of(self._last[0]))
         self._look()
 
     def _look(self) -> None:
@@ -342,15 +343,15 @@ class HighWaterWriter:
         is_urgent = any(
             (a.commit, a.phase) != (b.commit, b.phase) for a, b in zip(pointers, self._last, strict=True)
         )
-        serial = pointers[0].serial
-        is_due = serial >= self._serial if is_urgent else serial > self._serial and now >= self._due_at
+        reached = HighWater.of(pointers[0])
+        is_due = reached >= self._reached if is_urgent else reached > self._reached and now >= self._due_at
         if not is_due:
             return self._world.after(MARK_LOOK_EVERY_S, self._look)
         self._last, self._due_at = pointers, now + MARK_EVERY_S
         self._world.in_thread(lambda: note_high_water(self._run, self._index, *pointers), self._noted)
 
     def _noted(self, ok: bool) -> None:
-        self._serial = self._last[0].serial if ok else self._serial
+        self._reached = HighWater.of(self._last[0]) if ok else self._reached
         self._look()
 
 

@@ -151,7 +151,7 @@ def note_high_water(
 def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> HighWater:
     """Of the latest commit pointer that those keepers have noted here."""
     marks = marks_in_sight(run, keepers)
-    return max((HighWater(mark.serial, mark.segment) for mark in marks), default=HighWater())
+    return max((HighWater(mark.segment, mark.serial) for mark in marks), default=HighWater())
 
 
 def marks_in_sight(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> list[HighWaterMark]:

@@ -84,19 +84,26 @@ NOT_RESUMING = (
 
 
 class HighWater(NamedTuple):
-    """Of a commit pointer that has been in etcd."""
+    """How far a commit pointer has got. The segment counts first, since a backup's serial may go back."""
 
-    serial: int = 0
     segment: int = 0  # the number of its last
+    serial: int = 0
 
-    def least_serial(self, pointer: CommitPointer) -> int:
-        """What etcd must have reached. A closed run's serial goes on growing, but names nothing new.
+    @staticmethod
+    def of(pointer: CommitPointer) -> "HighWater":
+        return HighWater(pointer.segment.number if pointer.segment else 0, pointer.serial)
+
+    def is_beyond(self, pointer: CommitPointer) -> bool:
+        """A closed run's serial goes on growing, but no version is decided before the next segment.
 
         So a backup of a close may have a mark that was copied later than its etcd, and go on from there.
         """
-        last = pointer.segment.number if pointer.segment else 0
-        has_all = last > self.segment or (last == self.segment and pointer.phase is Phase.CLOSED)
-        return 0 if self.segment and has_all else self.serial
+        found = HighWater.of(pointer)
+        if not self.segment:  # it is from before the first, or of a release that noted none
+            return self.serial > found.serial
+        if pointer.phase is Phase.CLOSED:  # I1: only a later segment shows that a close was not the last word
+            return self.segment > found.segment
+        return self > found
 
 
 NOTHING_NOTED = HighWater()
@@ -417,8 +424,9 @@ class Election:
         pointer = CommitPointer()
         if POINTER_KEY in keys:
             pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
-        reached = max(known.serial, self._high_water.least_serial(pointer))
-        if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
+        if pointer.serial < known.serial:  # I1: an etcd that has forgotten versions would decide them again
+            return self._refuse(FORGOTTEN)
+        if self._high_water.is_beyond(pointer):  # I1: this keeper's directory may be as old as its etcd
             return self._refuse(FORGOTTEN)
         objection = "" if peers.is_a_sleepers(self._testimony, pointer) else self._testimony.against(pointer)
         if objection:  # I1: every disk may have forgotten them too
