@@ -12,9 +12,9 @@ The leader divided an intake in bytes by the demand of the ranks that still ran,
 |---|---|
 | All that the node's rings had in a window of time | Not built. Ranks with steps of 20 s at unlike phases would give a noisy reading, where each rank's own rhythm is exact. |
 | Each rank's rhythm, and a window for those that are too new to have one | Not built. Members in lockstep would still make the demand dip in their first step, and their second would meet the rate at its highest. |
-| **Seats: a new rank carries on the rhythm of one that has gone** (`feeder/node_demand.py`) | A run of lasting ranks is measured as before. |
+| **Berths: a new rank carries on the rhythm of one that has gone** (`feeder/node_demand.py`) | A run of lasting ranks is measured as before. |
 
-A seat that has changed hands counts by beats of at least 2 s, since members come unevenly, or put all their steps at once. A vacant seat counts only if it has changed hands before, so the demand of a rank that ends for good goes at once.
+A berth that has changed hands counts by beats of at least 2 s, since members come unevenly, or put all their steps at once. A vacant berth counts only if it has changed hands before, so the demand of a rank that ends for good goes at once.
 **A wrong guess:** I first counted by beats after any change of hands. A lasting rank's demand then fell to half for a moment after its restart, as its first beat was read as a step. A restart now leaves its wait out, and goes on by steps.
 
 ## Many shapes

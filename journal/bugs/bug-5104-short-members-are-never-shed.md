@@ -6,7 +6,7 @@
 
 **Cause.** A rank had no demand before its second step, and none after its end. With a demand of 0 nothing steered.
 
-**Fix.** A new rank takes the seat of one that has gone, and carries on its rhythm (`feeder/node_demand.py`). Each sixth of the members now gives 16 to 18%. That also covers members that put all their steps at once, and a program that opens a `Producer` for each output. See [the design](../keep-rate-in-samples.md).
+**Fix.** A new rank takes the berth of one that has gone, and carries on its rhythm (`feeder/node_demand.py`). Each sixth of the members now gives 16 to 18%. That also covers members that put all their steps at once, and a program that opens a `Producer` for each output. See [the design](../keep-rate-in-samples.md).
 
 **Test.** `tests/producer/test_node_demand.py`, and `tests/simulator/test_traffic.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A new ring's keep rate is 1 until its feeder has taken it. And the demand dipped whenever members changed, so the rate jumped.
 
-**Fix.** In an ensemble the feeder shows its rate in the name of a socket, which a rank reads as it opens, with no wait (`ring/rate_gauge.py`, and in C). Seats keep the demand steady ([5104](bug-5104-short-members-are-never-shed.md)). All ten steps are now used 1,344 to 1,354 times.
+**Fix.** In an ensemble the feeder shows its rate in the name of a socket, which a rank reads as it opens, with no wait (`ring/rate_gauge.py`, and in C). Berths keep the demand steady ([5104](bug-5104-short-members-are-never-shed.md)). All ten steps are now used 1,344 to 1,354 times.
 
 **What failed.** At first the feeder thinned what a ring had taken before it was steered. The steps were as even, but the ledger then called `keep_rate` what a receipt called kept, and the two must agree.
 

@@ -1,7 +1,7 @@
-"""A node's demand: the sum over its *seats*, each of which has one rank at a time.
+"""A node's demand: the sum over its *berths*, each of which has one rank at a time.
 
 An ensemble's members may be gone before their second step, or before their tenth. Measured rank by rank,
-their demand would be nothing, or would dip whenever members change. So a rank that comes takes the seat of
+their demand would be nothing, or would dip whenever members change. So a rank that comes takes the berth of
 one that has gone, and with it the rhythm so far: the time between members counts as that between steps does.
 
 Each demand is measured twice. Samples are what a batch has places for, and bytes are what memory has.
@@ -13,15 +13,15 @@ from typing import NamedTuple
 
 from headrace.feeder.demand import LULL_SHARE, Demand, Kind
 
-# Members come unevenly, or put all their steps at once. So in a seat that has changed hands, puts count by
+# Members come unevenly, or put all their steps at once. So in a berth that has changed hands, puts count by
 # beats of at least this length, until one rank has put for so many of them.
 BEAT_S, SETTLING_BEATS = 2.0, 8
-MOST_VACANT, MOST_LATENESS = 1024, 3  # seats; and as in `Rhythm.lateness`, beyond which one counts no more
+MOST_VACANT, MOST_LATENESS = 1024, 3  # berths; and as in `Rhythm.lateness`, beyond which one counts no more
 
 Flow = tuple[float, float]  # a period, and an amount a second for each unit of keep rate
 
 
-class Seat:
+class Berth:
     def __init__(self) -> None:
         self.samples, self.nbytes = Demand(), Demand()
         self.is_new_rank = True  # which has yet to put
@@ -63,22 +63,22 @@ class RankDemand:
 
     def __init__(self, node: "NodeDemand") -> None:
         self._node = node
-        self.seat = node.take_vacant_seat()
+        self.berth = node.take_vacant_berth()
 
     def note(self, step: tuple[int, int], put_at: float, samples: float, nbytes: float, kind: Kind) -> None:
         """`step` comes with its incarnation."""
-        if self.seat is None:  # its forerunner's end may have been seen only after its own start
-            self.seat = self._node.take_vacant_seat() or self._node.add_seat()
-        self.seat.note(step, put_at, samples, nbytes, kind)
+        if self.berth is None:  # its forerunner's end may have been seen only after its own start
+            self.berth = self._node.take_vacant_berth() or self._node.add_berth()
+        self.berth.note(step, put_at, samples, nbytes, kind)
 
     def close(self) -> None:
-        if self.seat is not None:
-            self._node.vacate(self.seat)
-            self.seat = None
+        if self.berth is not None:
+            self._node.vacate(self.berth)
+            self.berth = None
 
     @property
     def step_bytes(self) -> float:
-        return self.seat.nbytes.step_amount if self.seat else 0.0
+        return self.berth.nbytes.step_amount if self.berth else 0.0
 
 
 class NodeFlows(NamedTuple):
@@ -90,37 +90,37 @@ class NodeFlows(NamedTuple):
 
 class NodeDemand:
     def __init__(self) -> None:
-        self._taken: dict[Seat, None] = {}
-        self._vacant: list[Seat] = []  # the last to be left is taken first, so that spare ones fade
+        self._taken: dict[Berth, None] = {}
+        self._vacant: list[Berth] = []  # the last to be left is taken first, so that spare ones fade
 
-    def add_seat(self) -> Seat:
-        self._taken[seat := Seat()] = None
-        return seat
+    def add_berth(self) -> Berth:
+        self._taken[berth := Berth()] = None
+        return berth
 
-    def take_vacant_seat(self) -> Seat | None:
+    def take_vacant_berth(self) -> Berth | None:
         if not self._vacant:
             return None
-        self._taken[seat := self._vacant.pop()] = None
-        return seat
+        self._taken[berth := self._vacant.pop()] = None
+        return berth
 
-    def vacate(self, seat: Seat) -> None:
-        del self._taken[seat]
-        seat.is_new_rank = True
-        self._vacant.append(seat)
+    def vacate(self, berth: Berth) -> None:
+        del self._taken[berth]
+        berth.is_new_rank = True
+        self._vacant.append(berth)
         del self._vacant[:-MOST_VACANT]
 
     def flows(self, now: float, keep_rate: float) -> NodeFlows:
-        """A vacant seat counts only where ranks come and go, and fades soon once the next is late."""
-        awaited = {seat: seat.samples.lateness(now) for seat in self._vacant if seat.has_turnover}
+        """A vacant berth counts only where ranks come and go, and fades soon once the next is late."""
+        awaited = {berth: berth.samples.lateness(now) for berth in self._vacant if berth.has_turnover}
         nbytes: list[Flow] = []
         samples: list[Flow] = []
         latest, periods = 0.0, []
-        for seat, lateness in (dict.fromkeys(self._taken, 1.0) | awaited).items():
+        for berth, lateness in (dict.fromkeys(self._taken, 1.0) | awaited).items():
             if lateness > MOST_LATENESS:
                 continue
-            for flows, demand in (nbytes, seat.nbytes), (samples, seat.samples):
+            for flows, demand in (nbytes, berth.nbytes), (samples, berth.samples):
                 flows += [(every_s, rate / lateness**2) for every_s, rate in demand.flows(now, keep_rate)]
-            newest = seat.samples.flows(now, keep_rate, latest=not seat.counts_beats)
+            newest = berth.samples.flows(now, keep_rate, latest=not berth.counts_beats)
             latest += sum(rate for _, rate in newest) / lateness**2
-            periods += [seat.samples.step_s] if seat.samples.step_s else []
+            periods += [berth.samples.step_s] if berth.samples.step_s else []
         return NodeFlows(nbytes, samples, latest, median(periods) if periods else 0.0)

@@ -81,7 +81,7 @@ class RingSource:
         self._spanning, self._member = spanning, config.simulation.member_of(reader.rank)
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops, self._seed = config.drops, config.run.seed
-        self.demand = RankDemand(NodeDemand())  # until its feeder seats it
+        self.demand = RankDemand(NodeDemand())  # until its feeder gives it the node's
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.on_closed: Callable[[RankClosed], None] = lambda _: None
