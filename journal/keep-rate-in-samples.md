@@ -51,7 +51,19 @@ The cases of `tests/simulator/test_traffic.py`, with one trainer for 100 s:
 | Members of five steps, load 10: bias by step | 0.075 | 0 |
 | One sample in 100 is 5,000 times as large, load 3: places filled; bias by time | 0.87; 0.127 | 1.02; 0 |
 
-TRAFFIC
+27 seeds were drawn: 0 to 18 as the work went on, and on the last code 3 and 11 again, with eight overloaded ensembles (49, 73, 79, 83, 104, 116, 123 and 134).
+
+| Target | The worst draw |
+|---|---|
+| Under 0.8 of the pace, nothing is dropped | Nothing, in all eight such seeds |
+| At least 0.9 of the fresh places are filled | 0.96: seed 3, with 32 shapes, bursts and a load of 100 |
+| A bias of at most 0.05 | By time, **0.069**: seed 11. The next is 0.037, in seed 134. By rank, a member's step and kind, under 0.005. |
+| The sum of 1 / `chance` is what was offered | 0.993 to 1.01 |
+
+**The miss.** Seed 11 has large samples every 24 s, with nearly all the bytes. The period is the longer of the cycles by samples and by bytes, so the reserve is 17 s of training. While that is built up the rate is 0.05, and afterwards 0.032, in a run of under eight periods.
+To go by samples alone would end that. But trainers whose time goes by bytes stand still for each such dump, and the stock must cover it, so that needs a race first.
+
+Memory was not read in these draws, and none of them ran on real processes.
 
 ## What is left
 
