@@ -20,7 +20,7 @@ def samples_in(parts):
 
 def the_oldest(buffer, size):
     """In place of a random draw, which would seldom have the same sample twice."""
-    blocks = [block for stratum in buffer.reservoir.strata for block in stratum.snapshot()]
+    blocks = [block for stratum in buffer.reservoir.strata for block in stratum.blocks]
     return [Draw(block, 0, len(block.span), False) for block in blocks[:4]], 0
 
 
@@ -69,6 +69,17 @@ def test_one_that_two_trainers_died_with_by_chance_counts_again():
         run.until(
             "it is in a score",
             lambda: evaluations and {killer} < samples_in(evaluations[-1].parts),
+            within_s=30,
+        )
+
+
+def test_a_trial_is_marked_as_no_part_of_the_loss():
+    with with_a_killer((0,), most_deaths=2) as (run, killer, deaths):
+        run.until("the second death", lambda: len(deaths) == 2, within_s=30)
+        truth = run.site.truth
+        run.until(
+            "it is tried",
+            lambda: any(samples_in(each.parts) == {killer} for each in truth.repeated_evaluations),
             within_s=30,
         )
 

@@ -7,7 +7,7 @@ Each then goes back to its own era, which keeps its weight, so that replay stays
 
 They are as much the run's past as the reservoir is: a close saves both, and the next retrain may bring their
 uses back. So one that the new training will not have is only *set aside*, and is served no more.
-So is a replay that three trainers have died with, until the next retrain or job.
+So is a replay that has failed its trial (deaths.py, non_finite.py), until the next retrain or job.
 
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
 original, so each stager that holds it serves it. It therefore does not come as fresh, as the others do, and
@@ -15,7 +15,7 @@ its uses are a set in the ledger: one more changes nothing.
 """
 
 from array import array
-from collections import OrderedDict
+from collections.abc import Callable
 from itertools import chain, islice
 from random import Random
 from typing import Any
@@ -25,6 +25,7 @@ from pyroaring import BitMap
 from headrace.core.columns import Columns
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.undoing import Undone
+from headrace.core.untracking import untrack
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.chores import Chore
 from headrace.stager.samples.put_index import PutIndex
@@ -68,7 +69,8 @@ class UndoneSamples:
         """A batch is drawn from up to `most_open` blocks, until they are used up."""
         self._reservoir, self._most_open, self._random = reservoir, most_open, random
         self._undone = Undone()
-        self._ranges: OrderedDict[StoredBlock, Ranges] = OrderedDict()  # the last few are being drawn from
+        self._ranges: dict[StoredBlock, Ranges] = {}  # the last few are being drawn from
+        self._may_end_in_gaps = False
         self._aside: dict[StoredBlock, Ranges] = {}
         self.held_back_kinds: set[str] = set()  # their samples are set aside until `release`
         # The blocks of both. Its capacity is the room that they share with the reservoir.
@@ -86,9 +88,16 @@ class UndoneSamples:
     @property
     def next_shape(self) -> tuple[str, bytes]:
         """Some samples must be waiting."""
-        return next(reversed(self._ranges)).shape
+        return self._open()[0].shape
 
     def _open(self) -> list[StoredBlock]:
+        """A dictionary is searched from its end through the gaps there, which only `popitem` closes.
+
+        An OrderedDict has no gaps, but stood still for a quarter of a second to grow.
+        """
+        if self._may_end_in_gaps and self._ranges:
+            self._ranges.update([self._ranges.popitem()])
+        self._may_end_in_gaps = False
         return list(islice(reversed(self._ranges), self._most_open))
 
     def follow(self, undone: Undone) -> None:
@@ -105,7 +114,8 @@ class UndoneSamples:
         if is_undone and block.is_copy:  # the others are to be asked again
             reservoir.stratum(block.era).stands_for = 0.0
         held = (self.let_go(block) if block in self.pool else []) + (self._sort(block) if is_undone else [])
-        block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
+        if not block.unseen:  # another script may take them well
+            block.deaths = block.refusals = ()
         self.put(block, held)
 
     def erase_after(self, version: int, is_sure: bool) -> None:
@@ -174,7 +184,9 @@ class UndoneSamples:
 
     def _hold(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool) -> None:
         if ranges and not block.is_in(self._reservoir.forgotten):
-            (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(ranges)
+            (held := (self._aside if is_set_aside else self._ranges).setdefault(block, [])).extend(ranges)
+            untrack(held)
+            block.hide_from_the_collector()
             if block not in self.pool:
                 self.pool.add(block)
             self.pool.count(block, count := sum(hi - lo for lo, hi in ranges))
@@ -183,6 +195,7 @@ class UndoneSamples:
     def _count(self, block: StoredBlock, more: int) -> None:
         self.shapes.note(block, more)
         self.samples += more
+        self._may_end_in_gaps |= more < 0
         self._reservoir.is_refilling = self.samples > 0 or bool(self.held_back_kinds and self._aside)
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
@@ -258,12 +271,20 @@ class UndoneSamples:
         self.put(block, refused + self.let_go(block), is_set_aside=True)
         self.put(block, _runs(waiting - _numbers(refused)))
 
-    def withhold(self, block: StoredBlock) -> None:
-        """Sets aside a block of the reservoir."""
-        self._reservoir.remove(block)
-        if not block.is_copy:
-            self._hold(block, block.seen, is_set_aside=True)
-        block.seen = []
+    def withhold(self, draw: Draw) -> None:
+        """Sets aside samples of the reservoir."""
+        if (ranges := self._reservoir.take_out(draw.block, [draw])) and not draw.block.is_copy:
+            self._hold(draw.block, ranges, is_set_aside=True)
+
+    def withhold_all(self, is_fatal: Callable[[StoredBlock], bool]) -> None:
+        """Sets aside whole blocks, used or undone."""
+
+        def withhold(block: StoredBlock) -> None:
+            if is_fatal(block):
+                self.withhold(Draw(block, 0, len(block.span), False))
+                self._hold(block, self.let_go(block), is_set_aside=True)
+
+        self._sweeps.begin(withhold)
 
     def release(self, kinds: set[str]) -> None:
         def release(block: StoredBlock) -> None:
