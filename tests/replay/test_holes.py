@@ -1,6 +1,7 @@
 """HDF5 files that lack what they claim to have are refused, whatever reads that. Whole ones are read."""
 # ruff: noqa: E501
 
+import ctypes
 import os
 import resource
 from pathlib import Path
@@ -84,12 +85,26 @@ def two_steps(file, **options):
     file.create_dataset("u", (3, 2, 6), "f4", **options)[:2] = U[:2, 2:]
 
 
+def with_undefined_fill(file):
+    """h5py has no call for this."""
+    properties, number = h5p.create(h5p.DATASET_CREATE), ctypes.c_int64
+    assert not ctypes.CDLL(h5p.__file__).H5Pset_fill_value(number(properties.id), number(h5t.NATIVE_FLOAT.id), None)  # fmt: skip
+    h5d.create(file.id, b"u", h5t.NATIVE_FLOAT, h5s.create_simple(U.shape), properties)
+    file["u"][:] = U
+
+
+def integers(dtype, **attributes):
+    return edited(lambda file: file.create_dataset("u", data=U.astype(dtype)).attrs.update(attributes))
+
+
 HOLED = {
     r"never written at \(0, 2, 0\)": edited(lambda f: f.create_dataset("u", U.shape, "f4", chunks=(1, 2, 6)).write_direct(U, np.s_[:, :2], np.s_[:, :2])),
     "only zeros after 2 of its 3 steps": lambda: crashed(2),
     "only zeros after 1 of its 3 steps": lambda: crashed(1, chunks=(3, 4, 6)),
     "its fill value 9.9": lambda: crashed(2, fillvalue=9.96921e36),
     "its fill value 30": with_attribute(_FillValue=30.0),
+    "its fill value 7": integers("u1", missing_value=7.0),
+    "its fill value 1.0": edited(lambda f: f.create_dataset("u", data=np.full(U.shape, 1e20, "f4")).attrs.update(missing_value=1e20)),
     r"part1.h5, which is a part of 'u' in a.h5, was never written at \(2, 0, 0\)": halves(lambda f: two_steps(f, chunks=(1, 2, 6))),
     "part1.h5, which is a part of 'u' in a.h5, is missing": halves(lambda f: None),
     r"has only the shape \(2, 2, 6\)": halves(lambda f: f.update(u=U[:2, 2:])),
@@ -102,6 +117,9 @@ HOLED = {
 WHOLE = {
     "unchunked": lambda: crashed(3),
     "with a fill value that no cell has": with_attribute(_FillValue=np.nan, missing_value=-9999, scale_factor=1),
+    "with a fill value that is undefined": edited(with_undefined_fill),
+    "bytes, with a missing value that no byte can hold": integers("u1", missing_value=-999),
+    "integers, with NaN as their missing value": integers("i2", missing_value=np.nan),
     "virtual, in alternate rows": halves(lambda f: f.update(u=U[:, 1::2]), rows=(np.s_[::2], np.s_[1::2])),
     "virtual, by a pattern": by_pattern(3),
     "external": external(0),
@@ -124,6 +142,12 @@ def test_what_was_written_is_read(way):
 def test_a_last_step_with_chunks_of_its_own_may_be_zero():
     h5("a.h5", (), {"chunks": (1, 4, 6)}, u=(u := U * np.array([1, 1, 0], "f4")[:, None, None]))
     np.testing.assert_equal([fields["u"] for _, fields in read("a.h5", **AXIS)], list(u))
+
+
+def test_so_may_a_last_step_of_records():
+    (records := np.zeros(U.shape, [("a", "f4")]))["a"][:2] = U[:2]
+    h5("a.h5", (), {"chunks": (1, 4, 6)}, u=records)
+    np.testing.assert_equal([fields["u/a"] for _, fields in read("a.h5", **AXIS)], list(records["a"]))
 
 
 def test_sources_are_found_beside_the_file_that_a_symbolic_link_leads_to(here, monkeypatch):  # noqa: F811

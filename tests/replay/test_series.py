@@ -81,6 +81,43 @@ def test_an_iteration_s_file_may_have_a_step_for_each_array(engine, options):
     assert fields["position/x"].tolist() == [21] * 999
 
 
+def in_pieces(name, access, encoding="group_based", options=None, meshes="uv", target="new_step"):
+    options = {"iteration_encoding": encoding} | (options or {})
+    written = openpmd_api.Series(name, getattr(openpmd_api.Access, access), json.dumps(options))
+    for step in STEPS:
+        iteration = written.snapshots()[step] if "linear" in access else written.iterations[step]
+        iteration.time = float(step)
+        for mesh in meshes:
+            iteration.meshes[mesh].reset_dataset(openpmd_api.Dataset(np.dtype("f8"), [32, 32]))
+            iteration.meshes[mesh].store_chunk(np.full((32, 32), float(step + ord(mesh))))
+            written.flush(json.dumps({"adios2": {"engine": {"preferred_flush_target": target}}}))
+        iteration.close()
+    written.close()
+
+
+@pytest.mark.parametrize("options", [{}, BLOSC], ids=["plain", "compressed"])
+@pytest.mark.parametrize("access", ["create", "create_linear", "append"])
+def test_a_series_in_one_file_may_have_a_step_for_each_array(access, options):
+    if access == "append":
+        in_pieces("a.bp5", "create", options=options, meshes="u", target="disk")
+        in_pieces("a.bp5", access, options=options, meshes="v", target="disk")
+    else:
+        in_pieces("a.bp5", access, options=options)
+    got = [
+        {name: np.unique(values).tolist() for name, values in put.fields.items()}
+        for put in puts_of("a.bp5", '[kinds.k]\nscalars = ["time"]')
+    ]
+    assert got == [{"u": [step + ord("u")], "v": [step + ord("v")], "time": [step]} for step in STEPS]
+
+
+@pytest.mark.parametrize("encoding", ["group_based", "variable_based"])
+def test_pieces_that_cannot_be_joined_are_not_left_out(encoding):
+    in_pieces("a.bp5", "create_linear", encoding)
+    in_pieces("a.bp5", "append_linear", encoding)
+    with pytest.raises(HeadraceError, match="was flushed to a step apart|layout that the bridge cannot"):
+        times_and_cells("a.bp5")
+
+
 def test_a_compressed_iteration_is_never_given_for_its_repeat():
     series("a.bp5", [0, 1], options=BLOSC)
     series("a.bp5", [1.5], "append_linear", options=BLOSC)

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -43,15 +44,31 @@ def frames(settings: ReplaySettings, path: Path) -> Iterator[Frame]:
             yield plain.of(step, UNNUMBERED, has_all_attributes=True)
             continue
         whole: Step | PiecedStep = step
-        if count > 1 and not step.number and _is_file_based(step):
-            whole = PiecedStep.of(partial(_steps, path, unpacker.fill)) or step
+        if count > 1 and not step.number and step.attribute("/iterationEncoding") != "variableBased":
+            whole = PiecedStep.of(partial(_steps, path, unpacker.fill), _is_file_based(step)) or step
+            unpacker.is_pieced = whole is not step
         scalar = partial(scalars.read, whole.last if isinstance(whole, PiecedStep) else step)
-        for frame in openpmd.frames(whole, scalar, _unlisted(whole, seen)):
+        found = openpmd.frames(whole, scalar, _unlisted(whole, seen))
+        _check_none_left(path, whole, {frame.step for frame in found})
+        for frame in found:
             unpacker.follow(frame.step)
             seen.add(frame.step)
             yield frame
+            if isinstance(whole, PiecedStep):
+                whole.release()
         if whole is not step:
             return
+
+
+def _check_none_left(path: Path, step: openpmd.Paths, indices: set[int]) -> None:
+    """Of a step's arrays, each must be in one of the iterations that it gives."""
+    for name in step.variables:
+        within = IN_ITERATION.match(name)
+        if name.startswith("/data/") and (int(within[1]) not in indices if within else not indices):
+            raise HeadraceError(
+                f"{name!r} in {path} was flushed to a step apart from its iteration: save one file for each "
+                "iteration, or flush to the target `disk` and not to `new_step`."
+            )
 
 
 def _steps(path: Path, unpack: Callable[[Step, str, str, int, Values], None]) -> Iterator[Step]:
@@ -87,7 +104,7 @@ def _is_file_based(step: Step) -> bool:
 
 
 class PiecedStep:
-    """The steps of one iteration's file as one, if its writer flushed each few arrays to a step of their own.
+    """A file's steps as one, if its writer put an iteration's arrays in several, by a flush or by appending.
 
     It has what `openpmd.Paths` asks for.
     """
@@ -97,18 +114,26 @@ class PiecedStep:
     def __init__(self, steps: Callable[[], Iterator[Step]], homes: dict[str, int], last: int) -> None:
         self._steps, self.variables = steps, homes  # each with the number of its step
         self._opened: dict[int, tuple[Iterator[Step], Step]] = {}
+        self._idle: list[tuple[Iterator[Step], Step]] = []
         self.last = self._step(last)  # which has all the attributes
         self.owners = self.last.owners
 
     @staticmethod
-    def of(steps: Callable[[], Iterator[Step]]) -> "PiecedStep | None":
-        """None if an array comes again, since the steps are then attempts."""
+    def of(steps: Callable[[], Iterator[Step]], is_file_based: bool) -> "PiecedStep | None":
+        """None if each iteration has a step of its own, or if an array comes again, as another attempt."""
         written = [[*step.variables] for step in steps()]
         homes = {name: number for number, names in enumerate(written) for name in names}
-        return PiecedStep(steps, homes, len(written) - 1) if len(homes) == sum(map(len, written)) else None
+        pieces = {(found[1], home) for name, home in homes.items() if (found := IN_ITERATION.match(name))}
+        if len(homes) < sum(map(len, written)) or not (is_file_based or len(dict(pieces)) < len(pieces)):
+            return None
+        return PiecedStep(steps, homes, len(written) - 1)
+
+    def release(self) -> None:
+        """Ends the arrays that it has given, so that their readers may go on to later steps."""
+        self._idle += [self._opened.pop(number) for number in set(self._opened) - {self.last.number}]
 
     def attribute(self, name: str) -> Any:
-        return None if name.startswith(openpmd.GROUPS) else self.last.attribute(name)
+        return None if name.startswith((openpmd.GROUPS, "/data/snapshot")) else self.last.attribute(name)
 
     def attributes(self, owner: str) -> Attributes:
         return self.last.attributes(owner)
@@ -121,8 +146,9 @@ class PiecedStep:
 
     def _step(self, number: int) -> Step:
         if number not in self._opened:
-            steps = self._steps()
-            self._opened[number] = steps, next(step for step in steps if step.number == number)
+            self._idle = [(steps, step) for steps, step in self._idle if step.number <= number]
+            steps, *at = self._idle.pop() if self._idle else (self._steps(),)
+            self._opened[number] = steps, next(step for step in chain(at, steps) if step.number == number)
         return self._opened[number][1]
 
 
@@ -147,6 +173,7 @@ class Unpacker:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self.is_pieced = False
         self._index: int | None = None  # of the iteration that is being read
         self._times = Counter[int]()  # that each has come
         self._series: Any = None
@@ -160,7 +187,7 @@ class Unpacker:
 
     def fill(self, step: Step, name: str, operator: str, row: int, out: Values) -> None:
         if self._index is not None and self._times[self._index] == 1:
-            self._open(self._index, _is_file_based(step))
+            self._open(self._index, self.is_pieced or _is_file_based(step))
             base = found[0].rstrip("/") if (found := IN_ITERATION.match(name)) else "/data"
             for what in "particles", "meshes":
                 own = name.replace(openpmd.folder(step, base, what), f"{what}/", 1)
@@ -171,13 +198,13 @@ class Unpacker:
             "such as conda-forge's."
         )
 
-    def _open(self, index: int, is_file_based: bool) -> None:
+    def _open(self, index: int, is_at_random: bool) -> None:
         if self._opened == index:
             return
         api = library("openpmd_api", self._path)
         if self._series is None:
             options = {"verify_homogeneous_extents": False}
-            access = api.Access.read_only if is_file_based else api.Access.read_linear
+            access = api.Access.read_only if is_at_random else api.Access.read_linear
             self._series = api.Series(str(self._path), access, options)
             self._later = (each for each in self._series.read_iterations())
         self._opened, self._components = index, {}

@@ -183,7 +183,7 @@ def _check_last_step(axis: int, path: Path, taken: Collection[Dataset]) -> None:
         return not any(each.read(*[slice(None)] * (axis % len(each.shape)), place).any() for each in taken)
 
     count = next(iter(taken)).shape[axis]
-    if any(each.values.shows_steps(axis % len(each.shape)) for each in taken if each.member is None):
+    if any(each.values.shows_steps(axis % len(each.shape)) for each in taken):
         return
     if 0 < (end := next((at + 1 for at in reversed(range(count)) if not is_blank(at)), 0)) < count:
         raise HeadraceError(

@@ -82,7 +82,7 @@ class CheckedDataset:
         """Whether each place along this axis has storage of its own, and only once it is written."""
         dataset = self._dataset
         is_lazy = dataset.id.get_create_plist().get_alloc_time() != h5d.ALLOC_TIME_EARLY
-        return bool(dataset.chunks and dataset.chunks[axis] == 1 and is_lazy)
+        return bool(dataset.chunks and dataset.chunks[axis : axis + 1] == (1,) and is_lazy)
 
     @cached_property
     def _fills(self) -> set[Any]:
@@ -113,10 +113,14 @@ def _fills_of(dataset: Any) -> set[Any]:
     if dataset.dtype.kind not in "iuf":
         return set()
     named = [np.ravel(dataset.attrs.get(key, ())) for key in FILL_ATTRIBUTES]
-    fills = {
-        value for values in named if values.dtype.kind in "iuf" for value in values.astype(dataset.dtype)
-    }
-    return fills | ({dataset.fillvalue} if dataset.dtype.itemsize > 1 and dataset.fillvalue else set())
+    fills = {value for values in named if values.dtype.kind in "iuf" for value in values}
+    if dataset.dtype.kind == "f":  # as it was rounded. Among integers, one that does not fit marks no cell.
+        with np.errstate(over="ignore"):
+            fills = set(map(dataset.dtype.type, fills))
+    has_own = dataset.id.get_create_plist().fill_value_defined() == h5d.FILL_VALUE_USER_DEFINED
+    if has_own and dataset.dtype.itemsize > 1 and dataset.fillvalue:
+        fills.add(dataset.fillvalue)
+    return fills
 
 
 def _check_chunks(dataset: Any, what: str, region: list[range]) -> None:
