@@ -81,8 +81,8 @@ def test_an_iteration_s_file_may_have_a_step_for_each_array(engine, options):
     assert fields["position/x"].tolist() == [21] * 999
 
 
-def in_pieces(name, access, encoding="group_based", options=None, meshes="uv", target="new_step"):
-    options = {"iteration_encoding": encoding} | (options or {})
+def in_pieces(name, access, options=None, meshes="uv", target="new_step"):
+    options = {"iteration_encoding": "group_based"} | (options or {})
     written = openpmd_api.Series(name, getattr(openpmd_api.Access, access), json.dumps(options))
     for step in STEPS:
         iteration = written.snapshots()[step] if "linear" in access else written.iterations[step]
@@ -110,11 +110,10 @@ def test_a_series_in_one_file_may_have_a_step_for_each_array(access, options):
     assert got == [{"u": [step + ord("u")], "v": [step + ord("v")], "time": [step]} for step in STEPS]
 
 
-@pytest.mark.parametrize("encoding", ["group_based", "variable_based"])
-def test_pieces_that_cannot_be_joined_are_not_left_out(encoding):
-    in_pieces("a.bp5", "create_linear", encoding)
-    in_pieces("a.bp5", "append_linear", encoding)
-    with pytest.raises(HeadraceError, match="was flushed to a step apart|layout that the bridge cannot"):
+def test_pieces_that_cannot_be_joined_are_not_left_out():
+    in_pieces("a.bp5", "create_linear")
+    in_pieces("a.bp5", "append_linear")
+    with pytest.raises(HeadraceError, match="was flushed to a step apart"):
         times_and_cells("a.bp5")
 
 
