@@ -248,6 +248,18 @@ def test_a_rank_that_the_last_start_lacks_has_no_repeat():
     assert [life for life in lives if not gone(plan.orders, life.rank, life.attempt)] == lives[-2:]
 
 
+@pytest.mark.parametrize("again", [RankAttempt(2, 900), RankAttempt(1, 100, 1)])
+def test_a_rank_that_was_only_heard_of_late_has_no_repeat(again):
+    lives = [
+        Life(0, 1, 0, 48, RankAttempt(1, 100), 1),
+        Life(1, 2, 0, 49, RankAttempt(1, 300), 3, True),
+        Life(0, 3, 0, 60, again, 9, True),
+    ]
+    plan = plan_to_forget(lives, 40, 49, False)
+    assert plan.spared_ranks == [0]
+    assert gone(plan.orders, 1, lives[1].attempt) == [*range(40, 50)]
+
+
 def test_a_note_of_a_call_speaks_only_for_its_rank():
     book = ForgettingBook()
     for rank in range(3):

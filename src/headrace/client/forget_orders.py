@@ -81,7 +81,7 @@ def _repeats(named: list[list[Life]], first: int, reach: int) -> list[Life]:
     return [
         life
         for life in (own[-1] for own in named)
-        if life in repeats or (latest.began <= life.began <= reach and _follows(life, before))
+        if life in repeats or (latest.began <= life.began <= reach and _follows(life, before, latest))
         # A rank that the latest start lacks has no repeat, whatever it had done before.
         if not (0 < _start(life) < _start(latest) and life.is_final and life.reached <= reach)
     ]
@@ -91,12 +91,21 @@ def _start(life: Life) -> int:
     return life.attempt.start if life.attempt else 0
 
 
-def _follows(life: Life, other: Life) -> bool:
-    """For lives of two ranks, whose times of opening say nothing."""
-    if life.attempt and other.attempt:
-        if life.attempt.is_told_from(other.attempt):
-            return life.attempt.start > other.attempt.start
-        if life.attempt.rewinds > other.attempt.rewinds:
+def _follows(life: Life, other: Life, repeat: Life) -> bool:
+    """Whether it comes after another rank's life as that one's repeat does.
+
+    Two ranks' times of opening say nothing. When they were heard of says little, so it counts only if neither
+    a number nor a rewind sets the repeat apart.
+    """
+    if (own := life.attempt) and (theirs := other.attempt):
+        if own.is_told_from(theirs):
+            return own.start > theirs.start
+        if (again := repeat.attempt) and own.start == theirs.start:
+            if again.is_told_from(theirs):
+                return False
+            if again.opened_us == theirs.opened_us:
+                return own.rewinds > theirs.rewinds
+        if own.rewinds > theirs.rewinds:
             return True
     return life.began_by > other.began_by
 
