@@ -9,23 +9,27 @@ BEGAN = {1: 10, 2: 50, 3: 120}  # each attempt at steps 0 to 9, by its incarnati
 
 
 @pytest.mark.parametrize(
-    ("incarnation", "step", "current", "is_true"),
+    ("incarnation", "step", "current", "reached", "is_true"),  # the first attempt ends at `reached`
     [
-        (1, 4, False, True),
-        (1, 6, False, False),
-        (2, 4, False, False),
-        (2, 4, True, True),
-        (3, 4, True, False),
+        (1, 4, False, 9, True),
+        (1, 6, False, 9, False),
+        (2, 4, False, 9, False),
+        (2, 4, True, 9, True),
+        (3, 4, True, 9, False),
+        (2, 4, False, 4, False),
+        (2, 5, False, 4, True),  # it was put only once
+        (2, 6, False, 4, False),
     ],
 )
-def test_a_repeat_and_a_later_attempt_are_not_forgotten(incarnation, step, current, is_true):
+def test_a_repeat_and_a_later_attempt_are_not_forgotten(incarnation, step, current, reached, is_true):
     order = {"e": "forgetting", "t": 100, "first": 4, "last": 5, "member": None, "current": current}
     lives = {"cluster": [order, {"e": "kept", "t": 103, "promise": "Q20"}], "trainer-0.1": []}
     lives["rank-0.1"] = [{"e": "start", "t": 0, "rank": 0}]
     for inc, t in BEGAN.items():
         put = {"t": t, "rank": 0, "inc": inc, "salt": inc, "kind": "rows", "first": 0, "n": 1, "dropped": {}}
-        lives["rank-0.1"] += [put | {"e": e, "step": at} for at in range(10) for e in ("putting", "put")]
-        samples = [[0, inc, at, "rows", 0, True] for at in (0, 9)]
+        steps = range(1 + (reached if inc == 1 else 9))
+        lives["rank-0.1"] += [put | {"e": e, "step": at} for at in steps for e in ("putting", "put")]
+        samples = [[0, inc, at, "rows", 0, True] for at in (0, steps[-1])]
         lives["trainer-0.1"].append(
             {"e": "gradient", "t": t + 1, "c": inc, "base": inc, "samples": samples, "odd": ""}
         )
