@@ -10,7 +10,7 @@
 
 **Test.** `tests/producer/test_lost_calls.py`, in Python and C, and `test_a_call_that_no_feeder_took_holds_for_readers_for_an_attached_run_and_in_the_next_job`.
 
-**Cost.** Such a call waits up to 40 ms for its note. The notes stay, up to 1 MiB a node.
+**Cost.** Such a call waits up to 40 ms for its note. The notes stay [until they are filed](bug-notes-of-calls-pile-up.md), up to 1 MiB a node.
 
 **Left.** If a rank and its feeder are both killed before the call is filed, there is no note. `status` then shows the steps as unsure if any other rank's call came, and otherwise does not list them. To note every call would make each of 32,768 ranks write to the shared disk at each rejected step.
 

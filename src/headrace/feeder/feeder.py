@@ -214,9 +214,10 @@ class Feeder:
         for start in starts:
             self._event_buffer.write(start)
 
-    def report_calls(self, calls: Iterable[Recanted]) -> None:
-        """Those of `forget` that this node's ranks have left notes of."""
+    def report_calls(self, calls: Iterable[Recanted], on_filed: Callable[[list[Recanted]], None]) -> None:
+        """Those of `forget` that this node's ranks have left notes of. `on_filed` hears of later ones too."""
         self._event_buffer.lives.recanted += calls
+        self._event_buffer.on_calls_filed = on_filed
 
     def report_counts(
         self, counts: Iterable[Unrecorded], on_filed: Callable[[], None] = lambda: None

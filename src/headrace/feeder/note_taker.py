@@ -1,4 +1,4 @@
-"""Keeps a node's notes (ring/endings.py, ring/unread.py) for its feeder, on a thread of its own.
+"""Keeps a node's notes (endings.py, unread.py and lost_calls.py in ring/) for its feeder, on its own thread.
 
 The run directory may be on a shared file system that is slow or hung. If the feeder waited for that, it would
 send no samples meanwhile. It would not answer a closing rank either, which would then wait for it too.
@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from headrace.core.settings.run import Run
+from headrace.core.stored.forgetting import Recanted
 from headrace.ring.endings import (
     LastWords,
     forget_endings,
@@ -19,10 +20,12 @@ from headrace.ring.endings import (
     leave_spare,
     spares_of_node,
 )
+from headrace.ring.lost_calls import forget_calls
 from headrace.ring.unread import forget_rings
 
 PATIENCE_S = 0.02  # half of what a closing rank has for its feeder
 MOST_RINGS = 1 << 16
+MOST_CALLS = 1 << 16  # more than a node's notes hold
 
 
 class NoteTaker:
@@ -32,6 +35,9 @@ class NoteTaker:
         self._endings: list[LastWords] = []  # neither written yet, nor filed
         self._forgets_endings = self._forgets_rings = False
         self._rings: deque[str] = deque(maxlen=MOST_RINGS)  # the names of those whose notes are out of date
+        self._calls: deque[Recanted] = deque(maxlen=MOST_CALLS)  # that are filed
+        # Ranks note calls as they come and go. At other times a call is not worth a look at the disk.
+        self._may_have_calls, self._forgets_calls = True, False
         self._is_working = False
         self.inherited = spares_of_node(run, node)  # which stay until they are filed
         self._in_call_since: float | None = None
@@ -59,8 +65,16 @@ class NoteTaker:
         """Earlier ones are looked for again, as a slow file system may have brought their notes since."""
         with self._changed:
             self._rings += names
-            self._forgets_rings = True
+            self._forgets_rings = self._may_have_calls = True
+            self._forgets_calls |= bool(self._calls)
             self._wake()
+
+    def forget_calls(self, filed: Iterable[Recanted]) -> None:
+        with self._changed:
+            self._calls += filed
+            self._forgets_calls = True
+            if self._may_have_calls:
+                self._wake()
 
     def finish(self) -> None:
         """So that nothing is lost, and a successor's notes are not removed."""
@@ -93,4 +107,12 @@ class NoteTaker:
         if self._forgets_rings:
             self._forgets_rings = False
             return partial(forget_rings, self._run, self._node, set(self._rings))
+        if self._forgets_calls and self._may_have_calls:
+            self._forgets_calls = self._may_have_calls = False
+            return partial(self._remove_calls, [*self._calls])
         return None
+
+    def _remove_calls(self, filed: list[Recanted]) -> None:
+        if not forget_calls(self._run, self._node, set(filed)):
+            with self._changed:
+                self._may_have_calls = True

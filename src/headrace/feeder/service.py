@@ -156,7 +156,7 @@ class FeederService:
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
-        self.feeder.report_calls(calls_of_node(run, node))
+        self.feeder.report_calls(calls_of_node(run, node), self._notes.forget_calls)
         endings = endings_of_node(run, node) + self._notes.inherited
         self.feeder.report_endings(endings, self._notes.forget_endings)
         self.outlets.inherit_endings(words for words, _ in endings)

@@ -1,13 +1,15 @@
 """The note that a rank leaves of its calls of `forget`, if they may go with its ring before they are filed.
 
 The node's next feeder reports them. So does the next leader, since the next job may have other nodes, and
-every reader counts them meanwhile. A call that is reported twice changes nothing, so a note just stays.
+every reader counts them meanwhile. A call that is reported twice changes nothing. Notes would grow with ranks
+and starts, so a feeder removes its node's once it has filed all of their calls.
 
 A node's notes are one file, with a line for each call. As in notes.py, it is never synced.
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -27,6 +29,15 @@ def leave_calls(run: Run, node: str | None, calls: Iterable[Recanted]) -> None:
 
 def calls_of_node(run: Run, node: str | None) -> list[Recanted]:
     return _read(_path(run, node))
+
+
+def forget_calls(run: Run, node: str | None, filed: Container[Recanted]) -> bool:
+    """Returns False if the notes stay, since they have some other call."""
+    if not all(call in filed for call in calls_of_node(run, node)):
+        return False
+    with suppress(OSError):
+        _path(run, node).unlink()
+    return True
 
 
 def all_calls(directory: Path) -> list[Recanted]:

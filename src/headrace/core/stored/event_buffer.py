@@ -6,6 +6,7 @@ so that the bound is on the memory that it really takes: as objects, its figures
 
 import math
 from collections import Counter, deque
+from collections.abc import Callable
 
 from msgspec import msgpack
 
@@ -13,7 +14,7 @@ from headrace.core.census import LONGEST_SENTENCE
 from headrace.core.columns import without_meaning
 from headrace.core.samples import Span
 from headrace.core.stored.eras import MOST_MEANINGS, Kept, Recollection, gathered, portion_of
-from headrace.core.stored.forgetting import Began, Forgot, LifeNews, window_of
+from headrace.core.stored.forgetting import Began, Forgot, LifeNews, Recanted, window_of
 from headrace.core.stored.meanings import Shape, meaning_of
 from headrace.core.stored.records import (
     NOT_BLOCKED,
@@ -59,6 +60,8 @@ class EventBuffer:
         self.troubles: list[str] = []
         self.misfits: list[str] = []  # likewise
         self.lives = LifeNews()  # likewise
+        self.on_calls_filed: Callable[[list[Recanted]], None] = lambda calls: None
+        self._calls: dict[int, list[Recanted]] = {}  # by event batch, until that is durable
         self._forgot: list[Forgot] = []
         self._steps: dict[int, int] = {}  # each rank's last
         self._misfit_kinds: set[str] = set()
@@ -204,6 +207,8 @@ class EventBuffer:
             number, encoded = self._waiting.popleft()
             self._waiting_bytes -= len(encoded) + BATCH_OVERHEAD_BYTES
             self.durable, self._progress_at, self._resend_after_s = number, now, FIRST_RESEND_S
+            if calls := self._calls.pop(number, None):
+                self.on_calls_filed(calls)
 
     def _close_batch(self) -> EventBatch:
         self._rows[:0] = [Held(span, hop, self.writer) for span, hop in self._passing.items()]
@@ -267,6 +272,8 @@ class EventBuffer:
         self._waiting_bytes += len(encoded) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._kept, self.recollection, self.troubles = {}, None, []
+        if self.lives.recanted:
+            self._calls[batch.number] = self.lives.recanted
         self.lives, self._forgot = LifeNews(), []
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
