@@ -23,7 +23,10 @@ All stagers get the same orders, so they stalled together. The tests' reservoirs
 | The pool's heap, which was sorted afresh at twice its size | It lists only the 1,024 worst, which NumPy finds again when they are used up. |
 | `find_spares`, `_next_trial`, `review_shapes` | A count by size class, a set of suspects, and the index by shape |
 | An evaluation; topping up an exact batch; `keep_tainted_apart` | At most 65,536, 1,024, and a batch and 512 candidates |
-| Python's collector | A stager collects only young objects. Old cycles are never collected, which before took a hundred million allocations. |
+| Python's collector | It does not track a kept block's objects (`core/untracking.py`). |
+
+**A wrong guess about the collector.** The first cure was to collect only young objects, 200,000 at most. That gave turns of 120 to 220 ms as the reservoir filled, and of up to 898 ms in the retrain. The collector counts objects made less objects freed,
+so while blocks replace each other the young ones gather without limit. That is also the steady state of a full reservoir. Collecting by the clock would bound them, but would soon call every link old, and closed links leave cycles.
 
 **What still grows** is done in C: a copy of the list of blocks as a chore begins, NumPy's passes over the arrays, and a dictionary's resizing. The unseen buffer's surveys also still read every unseen block.
 
@@ -31,3 +34,22 @@ All stagers get the same orders, so they stalled together. The tests' reservoirs
 and `tests/simulator/test_slow_sweeps.py` makes sweeps outlast rounds amid faults.
 
 **Found on the way.** Merging two eras gave a stager's own blocks a `worth` if any block there was inherited. That made them copies, which a retrain let go. Giving a waiting sample another schema left it under the old one in the index by shape.
+
+## Measured
+
+`python -m benchmarks reservoir`: a million blocks of one sample each, 5% in puts of their own and the rest in puts of 1,900. One run each. The figures are the longest turn in ms, with the most processor time of a turn in brackets.
+
+| | Young objects collected | Blocks hidden from the collector | The list of blocks too |
+|---|---|---|---|
+| The machine's load, on 32 cores | About 70, read once | 100 to 135 | 105 to 135 |
+| Filling | 223 (223) | 124 (114) | 214 (104) |
+| Retrain | 898 (897) | 302 (245) | 495 (93) |
+| `forget` | 87 (87) | 114 (88) | 42 (33) |
+| Joiner | 73 (73) | 82 (36) | 49 (31) |
+| SIGTERM | 698 (529) | 356 (215) | 434 (160) |
+| Close | 230 (133) | 271 (75) | 124 (49) |
+| Samples lost; stagers lost | 0; 0 | 0; 0 | 0; 0 |
+
+**No run has met the target of 250 ms by the clock.** The last one's turns need at most 160 ms of a processor, and it has yet to be run on free cores. The heir's longest turns were not traced.
+The bequest took 257 to 272 s, and the close 44 to 59 s with `carry_over_s = 300`. With the default of 30 s, on the same busy machine, a stager with 900,000 blocks saved a draw of 43 MB, and said that it had time for no more.
+In the first run the leaver also spent 35 s freeing its blocks as it exited, which it now leaves to the system.
