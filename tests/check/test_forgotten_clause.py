@@ -19,6 +19,7 @@ BEGAN = {1: 10, 2: 50, 3: 120}  # each attempt at steps 0 to 9, by its incarnati
         (2, 4, False, 4, False),
         (2, 5, False, 4, True),  # it was put only once
         (2, 6, False, 4, False),
+        (2, 5, False, 9, False),  # the first put it too, though nobody has trained on that yet
     ],
 )
 def test_a_repeat_and_a_later_attempt_are_not_forgotten(incarnation, step, current, reached, is_true):
@@ -29,7 +30,7 @@ def test_a_repeat_and_a_later_attempt_are_not_forgotten(incarnation, step, curre
         put = {"t": t, "rank": 0, "inc": inc, "salt": inc, "kind": "rows", "first": 0, "n": 1, "dropped": {}}
         steps = range(1 + (reached if inc == 1 else 9))
         lives["rank-0.1"] += [put | {"e": e, "step": at} for at in steps for e in ("putting", "put")]
-        samples = [[0, inc, at, "rows", 0, True] for at in (0, steps[-1])]
+        samples = [[0, inc, at, "rows", 0, True] for at in (0, 4)]
         lives["trainer-0.1"].append(
             {"e": "gradient", "t": t + 1, "c": inc, "base": inc, "samples": samples, "odd": ""}
         )

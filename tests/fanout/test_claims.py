@@ -442,7 +442,7 @@ def test_a_run_whose_keepers_are_away_keeps_its_own_rate():
     assert "keep_rate" not in total(node.finish()[0])
 
 
-def test_a_run_that_takes_nothing_asks_for_nothing_until_it_is_back_and_loses_that_as_lagged():
+def test_a_run_that_takes_nothing_asks_for_nothing_until_it_is_back():
     node = Node(0)
     node.attach(0.125)
     stalled = node.attach(1.0)
@@ -453,7 +453,7 @@ def test_a_run_that_takes_nothing_asks_for_nothing_until_it_is_back_and_loses_th
     advance_steered(node, 5)
     assert node.receipts[-1].kept == SAMPLES
     fates = node.finish()[1]
-    assert fates[25]["lagged"] >= 2 * (SAMPLES - SAMPLES // 8) and "keep_rate" not in fates[25]
+    assert fates[25]["keep_rate"] == 2 * (SAMPLES - SAMPLES // 8)  # as the receipts say
 
 
 def test_puts_that_wait_for_a_stager_take_no_more_memory_than_the_rings_leave(monkeypatch):

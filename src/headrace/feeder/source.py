@@ -420,15 +420,13 @@ class RingSource:
             self.demand.note(step, entry.put_at, count, heavy, (kind, weight * (1 << number)))
         self.demand.note(step, entry.put_at, max(0, samples), max(0, demand), (kind, weight))
         stored = dict(chunks)
-        kept_at, lagged_to = partial(self._kept_at, put, recipe, entry, chunks, weights), 0
         if share is None or share < entry.keep_share:  # another run wanted more
+            kept_at = partial(self._kept_at, put, recipe, entry, chunks, weights)
             entry, chunks = own_part(entry, chunks, share, kept_at)
-        elif share > entry.keep_share and reader.was_stalled(place):  # so the rank did not copy for this run
-            lagged_to = kept_at(share)
         asked = (
             entry.wanted / put.count if recipe and recipe.cut.max_weight and put.count else entry.keep_share
         )
-        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked, lagged_to)
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks], asked)
         for slot in () if recipe else list(stored)[len(chunks) :]:
             reader.mark_freed(slot)
 
@@ -502,13 +500,7 @@ class RingSource:
         )
 
     def _write_offer(
-        self,
-        place: Place,
-        entry: PutEntry,
-        put: PutId,
-        chunks: list[ChunkEntry],
-        asked: float,
-        lagged_to: int,
+        self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry], asked: float
     ) -> None:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
@@ -520,8 +512,7 @@ class RingSource:
         for lo, hi, reason in (
             (intact, entry.kept, Reason.CORRUPT),
             (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
-            (entry.wanted, lagged_to, Reason.LAGGED),
-            (max(entry.wanted, lagged_to), put.count, Reason.KEEP_RATE),
+            (entry.wanted, put.count, Reason.KEEP_RATE),
         ):
             if lo < hi:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))

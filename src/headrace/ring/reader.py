@@ -18,7 +18,6 @@ from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry,
 
 WHOLE_SHARE = 1 << 52  # a share is stored as a whole number of these parts,
 STOPPED_SHARE, PASSED_OVER = -1, -2  # or as one of these
-WAS_STALLED = 2 * WHOLE_SHARE  # added to a share
 
 
 class Place(NamedTuple):
@@ -203,14 +202,8 @@ class RingReader:
             self._marks.set(chunk_slot, ring.SENDER, 0)
         if self.sharing and self.sharing.is_shared and not self._was_read(place):
             wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
-            self._store_share(
-                place, STOPPED_SHARE if self.stopped else wanted + WAS_STALLED * self.is_stalled
-            )
-        return parts % WAS_STALLED / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None
-
-    def was_stalled(self, place: Place) -> bool:
-        """As this put was first read. Ask after `own_share`."""
-        return self._stored_share(place) >= WAS_STALLED
+            self._store_share(place, STOPPED_SHARE if self.stopped else wanted)
+        return parts / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None
 
     def mark_passed_over(self, place: Place) -> None:
         """For a put. Its data may go back to the rank while its slot stays, so an heir must not send it."""
