@@ -220,3 +220,19 @@ def test_a_boxs_samples_stand_for_its_winners_that_a_ring_of_few_copies_lost(
             block.put.answered(block, 5, taken=True)
         drain()
     assert stands_for == pytest.approx(boxes * steps, rel=0.15)
+
+
+def test_weighted_boxes_stand_for_their_losers_whose_weights_were_not_read(make_world):
+    out, drain = drained(make_world(f"[simulation]\nring_mb = {9.5 * 18 / 1024}"))
+    out.declare("mesh", tile=(32,), target_after=1, max_weight=8)
+    drain.source.reader.steer(1 / 16, False)
+    unanswered, stands_for, steps, boxes, weights = deque(), 0.0, 400, 8, np.full(512, 8)
+    for step in range(steps):
+        for box in range(boxes):
+            out.put(step, "mesh", origin=(box,), u=np.ones(16 * KB, "u1"), weight=weights)
+        unanswered.append(sent := drain.blocks())
+        stands_for += sum(len(block.span) / block.chance for block in sent)
+        for block in unanswered.popleft() if len(unanswered) > 1 else ():
+            block.put.answered(block, 5, taken=True)
+        drain()
+    assert stands_for == pytest.approx(boxes * steps * len(weights), rel=0.15)

@@ -34,13 +34,14 @@ class Shortfalls:
     def __init__(self) -> None:
         self._balances: dict[Box, _Balance] = {}
 
-    def note_put(self, box: Box, entry: PutEntry) -> None:
+    def note_put(self, box: Box, entry: PutEntry, is_weighted: bool) -> None:
         if not entry.wanted or (reason := CUT_REASONS[entry.cut_reason]) is Reason.RUN_ENDED:
             return
         if reason is Reason.RING_FULL and entry.odds and not entry.kept:  # a loser of the draw has odds of 0
             self._note_loss(box, 0.0)
         if balance := self._balances.get(box):
-            balance.samples += entry.wanted / max(LEAST_CHANCE, entry.keep_share)
+            keep_share = max(LEAST_CHANCE, entry.keep_share)
+            balance.samples += entry.samples if is_weighted else entry.wanted / keep_share
 
     def note_tally(self) -> None:
         """Some puts were only counted, so nobody knows what each box has offered."""
@@ -49,18 +50,18 @@ class Shortfalls:
     def note_drop(self, box: Box, put: HeldPut, reason: Reason) -> None:
         """Of a window. Only a target that the rank could not copy is made up for."""
         if reason is Reason.TARGET_DROPPED:
-            self._note_loss(box, put.kept / put.chance)
+            self._note_loss(box, _plainly_kept(put) / put.chance)
         elif balance := self._balances.get(box):
-            balance.samples -= put.kept / put.chance
+            balance.samples -= _plainly_kept(put) / put.chance
 
     def settle(self, box: Box, put: HeldPut) -> None:
         """Sets its chance, before any of it is sent."""
         if not (balance := self._balances.get(box)):
             return
-        own = put.kept / put.chance
+        own = (kept := _plainly_kept(put)) / put.chance
         owed = min(balance.samples - own, MOST_PUTS * own)
-        stands_for = max(own + EVENED * owed, put.kept / max(LEAST_CHANCE, put.keep_share))
-        put.chance = max(LEAST_CHANCE, put.kept / stands_for)
+        stands_for = max(own + EVENED * owed, kept / max(LEAST_CHANCE, put.keep_share))
+        put.chance = max(LEAST_CHANCE, kept / stands_for)
         balance.samples, balance.sent_puts = own + owed - stands_for, balance.sent_puts + 1
         if balance.sent_puts >= CALM_PUTS:
             del self._balances[box]
@@ -70,3 +71,8 @@ class Shortfalls:
         self._balances[box] = _Balance(self._balances.pop(box, _Balance(uncounted)).samples)
         if len(self._balances) > MOST_BOXES:
             del self._balances[next(iter(self._balances))]
+
+
+def _plainly_kept(put: HeldPut) -> float:
+    """As if every weight were 1. A draw's loser was not weighed, so no balance can count weights."""
+    return put.put.count * max(LEAST_CHANCE, put.keep_share) if put.order else put.kept

@@ -568,7 +568,7 @@ class RingSource:
         elif recipe.cut.domain and held:
             return held.drop_unsent(Reason.CORRUPT)
         if not recipe.cut.domain:
-            self._windows.shortfalls.note_put(copy.box, entry)
+            self._windows.shortfalls.note_put(copy.box, entry, is_weighted=bool(recipe.cut.max_weight))
         self._windows.add(copy, held)
         if not held:
             copy.release()
