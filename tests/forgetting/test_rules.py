@@ -97,6 +97,27 @@ def test_what_is_left_of_an_era_does_not_stand_for_its_forgotten_samples():
         assert (reservoir.samples, chronicle.eras[0].samples) == (10, (100, 0))
 
 
+def test_a_later_load_which_skips_the_sound_samples_does_not_call_their_era_forgotten():
+    """As that of a stager which was declared lost, and has kept its reservoir."""
+    chronicle, reservoir = Chronicle(), Reservoir(Use.REPLAY, 1e9, Random(0))
+    chronicle.begin(used=1000, held_out=0, last_step=9)
+    reservoir.follow(tuple(chronicle.eras), 1)
+
+    def load(steps):
+        reservoir.is_loading = True
+        for step in steps:
+            columns = Columns(schema(0, 0), 10, np.zeros(160, np.uint8))
+            block = StoredBlock(Span(PutId(0, 1, step, "k", 10), 0, 10), columns, 0, 0, 0, step / 10, [])
+            block.seen, block.is_carried, block.worth = [(0, 10)], True, 1.0
+            reservoir.add(block)
+        reservoir.is_loading = False
+        return reservoir.take_turned_away()
+
+    assert load(range(10)) == []
+    reservoir.forget(ForgottenSteps([Forgetting.of(5, 9, [(0, 1, 1)])]))
+    assert reservoir.take_forgotten() == [(0, 500)] and load(range(5, 10)) == []
+
+
 def test_a_share_of_saved_samples_is_taken_off_once_whatever_the_edition():
     chronicle = Chronicle()
     chronicle.begin(used=1000, held_out=0, last_step=9)

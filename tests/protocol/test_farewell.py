@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Answer, Assignment, Begin, Inherited, PastBlock
+from headrace.core.messages import Answer, Assignment, Begin, Expelled, Inherited, PastBlock
 from headrace.core.stored.records import Phase
 from headrace.stager.past import bequest
 from tests.protocol.script import KEEPERS, Run, story
@@ -263,3 +263,24 @@ def test_it_finishes_a_save_that_is_under_way():
         run.until("it begins to save", lambda: carry_over._save, within_s=30)
         end_politely(run, "stager-0")
         assert carry_over._files.is_whole and run.pointer.phase is Phase.CLOSED
+
+
+@pytest.mark.parametrize("put_samples", [12, 200])
+def test_one_that_hears_meanwhile_that_it_was_declared_lost_still_hands_its_reservoirs_on(put_samples):
+    with story(homes=(0, 1), put_samples=put_samples, lost_after_s=2.0, **ROOMY) as run:
+        run.wait(3)
+        stager, other, ready = *(run.site.posts[f"stager-{at}"].program for at in (1, 0)), []
+        run.pause("stager-1")
+        run.break_links("stager-1")
+        run.until("it is lost", lambda: stager.view.me not in other.view.members, 10)
+        before, hold = remembered(run), run.hold(PastBlock)
+        run.resume("stager-1")
+        stager.leave(lambda: ready.append(True))
+        run.next(Expelled)
+        run.wait(0.1)
+        hold.release()
+        run.until("it ends", lambda: ready or stager._ended, 10)
+        run.kill("stager-1")
+        assert before <= remembered(run)
+        run.start("stager-1")
+        run.close_and_audit()

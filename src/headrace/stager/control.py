@@ -451,7 +451,9 @@ class Uplink(Receiver):
                 self._heartbeats.pop(link, None)
                 self._lose_way(link)
             case Expelled(stager) if link in self._joins and stager == self._view.me:
-                self._on_end(True)
+                # A leaver has no successor to keep its reservoirs, so it goes on as if it had not heard.
+                if not self._view.is_leaving or self._view.event_buffer.signed_off:
+                    self._on_end(True)
             case Dismiss() if link in self._joins:
                 self._on_end(False)
 

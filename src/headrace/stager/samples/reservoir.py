@@ -54,6 +54,7 @@ class Reservoir:
         self.forgotten = ForgottenSteps()  # no block of those comes in
         self._gone: defaultdict[int, float] = defaultdict(float)  # by era: see `take_forgotten`
         self._loaded: Counter[tuple[int, bool]] = Counter()  # by era, and by whether they were turned away
+        self._has_told_of_a_load = False
         self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
         self.latest_schemas: dict[str, bytes] = {}  # by kind, of those that `note_seen` brought
@@ -203,10 +204,13 @@ class Reservoir:
         return is_forgotten
 
     def take_turned_away(self) -> list[tuple[int, int]]:
-        """Once loading is over: eras, each with about how many of all its samples are forgotten."""
-        if self.is_loading or not self._loaded:
+        """Once loading is over: eras, each with about how many of all its samples are forgotten.
+
+        Only the first load shows that. A later one skips the samples that are here, which are all sound.
+        """
+        if self.is_loading or not self._loaded or self._has_told_of_a_load:
             return []
-        loaded, self._loaded = self._loaded, Counter()
+        loaded, self._has_told_of_a_load = self._loaded, True
         shares = {era: n / (n + loaded[era, False]) for (era, is_gone), n in loaded.items() if is_gone and n}
         return [(era, round(share * self.weight(place_of(self.eras, era)))) for era, share in shares.items()]
 
