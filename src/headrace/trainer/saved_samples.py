@@ -80,14 +80,9 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
             eras, saved = _survey(folder, files, use)
         except OSError as error:
             raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
-        found: defaultdict[int, float] = defaultdict(float)
-        for each in saved:
-            found[place_of(eras, each.label.era)] += (each.hi - each.lo) * each.label.worth
-        # What was saved of an era stands for all of it, each sample by its worth.
-        self._eras = eras
-        self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
-        saved = [e for e in saved if not forgotten.has(e.label.span.put, e.label.attempt, e.schema)]
-        saved, outdated = _split_by_meaning(saved)
+        sound = [e for e in saved if not forgotten.has(e.label.span.put, e.label.attempt, e.schema)]
+        self._eras, self._shares = eras, _shares(eras, use, saved, sound)
+        saved, outdated = _split_by_meaning(sound)
         partial = {place_of(eras, each.label.era) for each in outdated if each.is_of(kind)}
         own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on
         for each in saved:
@@ -134,6 +129,27 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         # A held-out sample's label has its era's mean chance, and its worth says how far its own differs.
         item["@chance"] = min(saved.label.chance * share, 1.0 if saved.label.use else saved.label.chance)
         return item
+
+
+def _shares(
+    eras: tuple[Era, ...], use: Use, saved: list[SavedSpan], sound: list[SavedSpan]
+) -> dict[int, float]:
+    """What was saved of an era stands for all of it, each sample by its worth.
+
+    An era's count has what was forgotten since the last close, as that close's files do. An earlier job's
+    files also have what was forgotten before it, so their forgotten samples stand for nothing.
+    """
+
+    def worths(spans: list[SavedSpan], from_job: int = 0) -> defaultdict[int, float]:
+        found: defaultdict[int, float] = defaultdict(float)
+        for each in (each for each in spans if each.job >= from_job):
+            found[place_of(eras, each.label.era)] += (each.hi - each.lo) * each.label.worth
+        return found
+
+    job = max((each.job for each in saved), default=0)
+    found, kept, last, last_kept = worths(saved), worths(sound), worths(saved, job), worths(sound, job)
+    found.update({at: kept[at] * (last[at] / worth) for at, worth in last_kept.items() if worth})
+    return {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
 
 
 def _split_by_meaning(saved: list[SavedSpan]) -> tuple[list[SavedSpan], list[SavedSpan]]:
