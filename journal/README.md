@@ -28,8 +28,8 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | `chance` | It leaves out a put that wins its draw and is then cut, as in the first step of a shortage. A light kind is thinned with a rare heavy one. | [one share](one-share.md) |
 | A moment that is corrupted in memory | Among several trainers it is found only in the next step, after the copy is overwritten, so that replica then needs a peer | [the round's end](round-end.md) |
 | A rank that blows up | Its samples whose NaN the script masks are dropped with the others | [bad samples](bad-samples.md) |
-| An attached run's last samples | The first run waits 15 s for them at most (2055) | [bug 2055](bugs/bug-2055-attached-runs-last-samples.md) |
-| 2017, N144 and N15 | Each is what is left when every holder dies together. The costs of a cure are computed, and not measured. | [when every holder dies](when-every-holder-dies.md) |
+| An attached run's last samples | The first run waits 15 s for them at most (2118) | [bug 2055](bugs/bug-2055-attached-runs-last-samples.md) |
+| 2017, 2130 and N15 | Each is what is left when every holder dies together. The costs of a cure are computed, and not measured. | [when every holder dies](when-every-holder-dies.md) |
 | An attached run's open range | It was seen once in the tests. One cause is mended, but is not shown to be that one. | [bug 2056](bugs/bug-2056-feeders-new-life-drops-a-ring.md) |
 | A missed close | It takes `give_up_s` to end a process that can see no sign of it, and a trainer that sees no keeper's directory and comes too late raises | [bounded waits](bounded-waits.md) |
 | Saves outside the run's directory | They grow until `prune` (1021). That is new. | [whose save](whose-run-and-whose-save.md) |
@@ -53,17 +53,17 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | The trainers' pace | The three mid-size cases gain 1.26 to 1.41 on a shared machine, and 1.10 to 1.24 alone, for a target of 1.5. [What stands in the way](performance-history.md#what-stands-in-the-way-of-each-target) of each. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
 | A GPU | No faster way has run on one, so all are off, and no step was timed | [a GPU's pace](gpu-pace.md) |
 | Samples that span ranks | `put_ratio` at 64 KB is at its limit. Particles in no order miss 10 million a second ([particles](particles-in-tiles.md)). A moving window is not built. [Particles that change rank](particles-across-boxes.md#across-ranks-n100) have targets in tiles, at 0.4 to 2 million a second, but not in bunches. | [spanning](spanning.md), [from C](spanning-from-c.md) |
-| Failures in the night | Fatal samples kill 9 or 10 trainers for a target of 4, which the first wave alone uses up. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
+| Failures in the night | Fatal samples kill 5 to 7 trainers on a node, for a target of 4. The updates since the last commit do not fit for a large model on few nodes. | [bad samples](bad-samples.md), [replaying updates](replaying-updates.md), [leaving politely](leaving-politely.md) |
 | The 500 ms | [One call for many boxes](many-boxes.md) takes only boxes of one shape, and no `domain`, and several such calls can pass it (N341). It is not in the outside check or the simulator. Opening still [waits for a slow file system](slow-opening.md) (N82). | |
 | Rehearsing | The rollouts' spectrum met its target only at the second try. The outside check plays no replay of openPMD or BP, and no `out.forget`. | [stream or disk](stream-or-disk.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Tests | `make test` takes about 30 minutes, for a target of 20 | [steady tests](steady-tests.md#where-the-time-goes) |
-| The outside check | 19 of 20 new seeds pass (N370). Three seeds with attached runs failed on crowded cores (2055, N372), and seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
+| The outside check | Three seeds with attached runs failed on crowded cores (2118, 2116 and N372), and seed 13 once showed N203, [which is not traced](drain-with-samples-left.md). Giving up and `init --anew` are not in its mix. | [the last checks](last-checks.md) |
 | Size | `src/` has 104,000 lines of Python. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole; `make known`. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+**Not checked on the present code:** a GPU since 928aa515, and teams on one; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
 Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 150 of 245 promises. Its D13 can miss a brief overload, and accepts `thinned` from a buffer that is full in bytes unless `stock = "memory"`: [why both stay](replays-in-the-check.md#gaps-in-the-judges). The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_stripes.py` runs without detours, which could break its sound links (N245). So nothing now checks that detours leave such a link alone, and N245 has no script.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
@@ -76,7 +76,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [small-rings](small-rings.md), [keep-rate-in-samples](keep-rate-in-samples.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [replay-only-reads](replay-only-reads.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [many-boxes](many-boxes.md), [components-of-records](components-of-records.md), [slow-opening](slow-opening.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
+| Samples | [tickets](tickets.md), [one-share](one-share.md), [true-chances](true-chances.md), [small-rings](small-rings.md), [keep-rate-in-samples](keep-rate-in-samples.md), [mild-overload](mild-overload.md), [spanning](spanning.md), [spanning-from-c](spanning-from-c.md), [particles-in-tiles](particles-in-tiles.md), [weights](weights.md), [wants](wants.md), [repeated-steps](repeated-steps.md), [attempts](attempts.md), [forgetting](forgetting.md), [rehearsing](rehearsing.md), [replay-only-reads](replay-only-reads.md), [no-holder-no-witness](no-holder-no-witness.md), [lagging-runs](lagging-runs.md), [saved-samples-are-not-fresh](saved-samples-are-not-fresh.md), [fair-draws-left-open](fair-draws-left-open.md), [rings-without-a-feeder](rings-without-a-feeder.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [many-boxes](many-boxes.md), [components-of-records](components-of-records.md), [slow-opening](slow-opening.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [huge-samples-and-memory](huge-samples-and-memory.md), [packing](packing.md), [several-runs](several-runs.md) |
 | Gradients | [streamed-round](streamed-round.md), [unchecked-steps](unchecked-steps.md), [physical-units](physical-units.md), [frameworks-told](frameworks-told.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [gpu-pace](gpu-pace.md), [learning](learning.md), [stream-or-disk](stream-or-disk.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md), [round-end](round-end.md), [trainer-seconds](trainer-seconds.md), [late-mean](late-mean.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
@@ -87,7 +87,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Resuming, and missing a close | [resuming](resuming.md), [bounded-waits](bounded-waits.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [replacing-a-keeper](replacing-a-keeper.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md), [whose-run-and-whose-save](whose-run-and-whose-save.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
-| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [bad-samples](bad-samples.md), [leaving-politely](leaving-politely.md), [bequests-with-receipts](bequests-with-receipts.md), [reservoir-sweeps](reservoir-sweeps.md), [silence](silence.md), [conda](conda.md) |
+| Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md), [jobs-are-told](jobs-are-told.md), [newer-slurm](newer-slurm.md), [a-night-alone](a-night-alone.md), [warned-ranks](warned-ranks.md), [bad-samples](bad-samples.md), [only-a-trial-convicts](only-a-trial-convicts.md), [leaving-politely](leaving-politely.md), [bequests-with-receipts](bequests-with-receipts.md), [reservoir-sweeps](reservoir-sweeps.md), [silence](silence.md), [conda](conda.md) |
 | Finding bugs | [last-checks](last-checks.md), [drain-with-samples-left](drain-with-samples-left.md), [when-every-holder-dies](when-every-holder-dies.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [replays-in-the-check](replays-in-the-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md), [steady-runs](steady-runs.md), [excuses](excuses.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [mid-size-cases](mid-size-cases.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md), [slices-by-the-grid](slices-by-the-grid.md) |
