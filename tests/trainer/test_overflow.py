@@ -102,6 +102,24 @@ def test_a_stock_step_that_reaches_minus_infinity_has_overflowed_whatever_runs_a
     assert not replica.has_overflowed()
 
 
+@pytest.mark.parametrize(
+    ("dtype", "options", "gradients"),
+    [
+        (torch.float16, {}, [1e-4]),
+        (torch.float32, {"eps": 0.0}, [1e-30]),
+        (torch.float32, {"betas": (0.9, 0.0), "eps": 1e-30}, [1e18, 1e-30]),
+    ],
+)
+def test_adam_that_divides_by_next_to_nothing_has_overflowed_at_any_rate(dtype, options, gradients):
+    model = torch.nn.Linear(4, 4).to(dtype)
+    optimizer = torch.optim.Adam(model.parameters(), 1e-3, **options)
+    replica = TorchReplica(model, optimizer, hooks=StepHooks(before=lambda _: None))
+    replica.start()
+    for gradient in gradients:
+        replica.apply(np.full(replica.spec.elements, gradient, "f4"), 1.0)
+    assert model.weight.isneginf().all() and replica.has_overflowed()
+
+
 @pytest.mark.parametrize("is_mended", [False, True])
 def test_a_second_trainer_does_not_take_the_firsts_overflow_for_the_scripts_own(is_mended):
     model, first = replica_of()

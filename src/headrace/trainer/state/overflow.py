@@ -106,9 +106,17 @@ class OverflowCheck:
 
 
 def _takes_small_steps(optimizer: Optimizer) -> bool:
-    """Adam divides by the gradient's size, so it moves a weight by little more than its rate."""
+    """Adam divides by the gradient's size, so it moves a weight by little more than its rate.
+
+    But a small gradient's square rounds to 0, and in float16 so does `eps`. And a size that fades faster than
+    the momentum does is no bound on that.
+    """
     return isinstance(optimizer, Adam | AdamW) and all(
-        isinstance(rate := group["lr"], float | int) and rate * (1 + group["weight_decay"]) <= 1
+        isinstance(rate := group["lr"], float | int)
+        and rate * (1 + group["weight_decay"]) <= 1
+        and group["betas"][0] ** 2 <= group["betas"][1]
+        and group["eps"] >= torch.finfo(torch.float32).tiny
+        and all(weight.dtype is not torch.float16 for weight in group["params"])
         for group in optimizer.param_groups
     )
 
