@@ -140,6 +140,23 @@ def with_three_hungry_trainers():
         yield run, put_once
 
 
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_drain_whose_last_sample_kills_the_last_trainer_waits_for_the_next(comes_back):
+    options = {"checkpoint_every_s": 600.0, "waits": {"wait_for_node_s": 20.0}}
+    with story(homes=(0,), put_samples=1, step_s=1.0, **options) as run:
+        run.until("all are used", lambda: not run.site.posts["stager-0"].program._shuffler.buffer.ready)
+        with poisoned(run) as (_, deaths):
+            run.kill("rank-0")
+            run.stop(patience_s=None)
+            run.until("the third death", lambda: len(deaths) == 3, within_s=20)
+        run.kill("trainer-0")
+        run.wait(10)
+        if comes_back:
+            run.start("trainer-0")
+        assert dropped_as_fatal(run) == 1
+        assert run.restores == ([] if comes_back else [0])
+
+
 def test_trainers_that_are_killed_before_they_take_a_batch_say_nothing_of_it():
     """A node is suspended and then preempted, and what one trainer was served is served to the next."""
     with with_three_hungry_trainers() as (run, put_once):

@@ -3,6 +3,9 @@
 A node that is silent is declared lost, and so ends the wait for its samples. One that answers the leader may
 yet be cut off from all who could use them. Such samples are waited for as long as `out_of_reach_s`, counted
 only while somebody could take them. They are dropped at the close, unless a link comes back before it.
+
+The last samples may also be dropped for killing the last trainer. The drain then waits for the next one,
+which alone can make the versions since the last commit again.
 """
 
 from headrace.core.messages import HUNGRY_FILL, FeederReport, Status
@@ -20,7 +23,7 @@ def out_of_reach_s(config: Config) -> float:
 
 
 class Drain:
-    """Call both methods at each heartbeat, with a clock that stands still in an outage of the keepers."""
+    """Call each method at every heartbeat, with a clock that stands still in an outage of the keepers."""
 
     def __init__(self, config: Config) -> None:
         self._limit_s = out_of_reach_s(config)
@@ -28,6 +31,8 @@ class Drain:
         self.given_up: list[str] = []  # the nodes whose samples are no longer waited for
         self._room_since: float | None = None
         self._stuck: tuple[dict[int, int], float] = {}, 0.0  # who holds how many, and since when
+        self._restart_s = config.training.wait_for_node_s
+        self._with_a_replica: tuple[set[int], float] = set(), 0.0  # who held samples when one was last seen
 
     def has_left_feeders(self, holders: list[FeederReport], takers: list[Status], now: float) -> bool:
         self.waiting_for, self.given_up = "", []
@@ -49,6 +54,24 @@ class Drain:
         if any(each.passing for each in samples.values()):  # a stager counts them only while their link lives
             still_s = min(still_s, self._limit_s)
         return self._does_without(holders, "a trainer", still_s)
+
+    def awaits_a_trainer(self, statuses: list[Status], is_saved: bool, now: float) -> bool:
+        if any(each.node.replicas for each in statuses):
+            self._with_a_replica = {each.stager for each in statuses if each.samples.unseen}, now
+            return False
+        holders, seen_at = self._with_a_replica
+        left_s = seen_at + self._restart_s - now
+        is_emptied = any(each.stager in holders for each in statuses) and not any(
+            each.samples.unseen for each in statuses
+        )
+        if is_saved or not is_emptied or left_s <= 0:  # I18: the drain ends though no trainer comes
+            return False
+        if now - seen_at > WORTH_TELLING_S and not self.waiting_for:
+            self.waiting_for = (
+                "a trainer to make the last versions again: start one, or the run goes back to its last "
+                f"checkpoint in {left_s:,.0f} s (training.wait_for_node_s)"
+            )
+        return True
 
     def _does_without(self, nodes: list[str], taker: str, still_s: float) -> bool:
         if not nodes or still_s > self._limit_s:  # I18: a drain gives up samples that are out of reach

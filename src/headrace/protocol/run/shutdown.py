@@ -333,7 +333,9 @@ class Shutdown:
         # Answers count however late they come, as they always may behind a slow link.
         answered = min((seen.status.heartbeat for seen in awaited.values() if seen.status), default=latest)
         self._empty_heartbeats = answered - self._held_at
-        return self._empty_heartbeats >= EMPTY_HEARTBEATS
+        statuses = self._membership.answering(now.awake)
+        lacks_trainer = drain.awaits_a_trainer(statuses, progress.saved, progress.served_s)
+        return self._empty_heartbeats >= EMPTY_HEARTBEATS and not lacks_trainer
 
     def _time_training_on(self, served_s: float, now: Instant) -> list[ShutdownEffect]:
         """Time counts while a trainer is alive and in reach, and only once an update has followed it."""
