@@ -12,9 +12,9 @@ The leader divided an intake in bytes by the demand of the ranks that still ran,
 |---|---|
 | All that the node's rings had in a window of time | Not built. Ranks with steps of 20 s at unlike phases would give a noisy reading, where each rank's own rhythm is exact. |
 | Each rank's rhythm, and a window for those that are too new to have one | Not built. Members in lockstep would still make the demand dip in their first step, and their second would meet the rate at its highest. |
-| **Seats: a new rank carries on the rhythm of one that has gone** (`feeder/node_demand.py`) | A run of lasting ranks is measured as before. |
+| **Berths: a new rank carries on the rhythm of one that has gone** (`feeder/node_demand.py`) | A run of lasting ranks is measured as before. |
 
-A seat that has changed hands counts by beats of at least 2 s, since members come unevenly, or put all their steps at once. A vacant seat counts only if it has changed hands before, so the demand of a rank that ends for good goes at once.
+A berth that has changed hands counts by beats of at least 2 s, since members come unevenly, or put all their steps at once. A vacant berth counts only if it has changed hands before, so the demand of a rank that ends for good goes at once.
 **A wrong guess:** I first counted by beats after any change of hands. A lasting rank's demand then fell to half for a moment after its restart, as its first beat was read as a step. A restart now leaves its wait out, and goes on by steps.
 
 ## Many shapes
@@ -51,7 +51,19 @@ The cases of `tests/simulator/test_traffic.py`, with one trainer for 100 s:
 | Members of five steps, load 10: bias by step | 0.075 | 0 |
 | One sample in 100 is 5,000 times as large, load 3: places filled; bias by time | 0.87; 0.127 | 1.02; 0 |
 
-TRAFFIC
+27 seeds were drawn: 0 to 18 as the work went on, and on the last code 3 and 11 again, with eight overloaded ensembles (49, 73, 79, 83, 104, 116, 123 and 134).
+
+| Target | The worst draw |
+|---|---|
+| Under 0.8 of the pace, nothing is dropped | Nothing, in all eight such seeds |
+| At least 0.9 of the fresh places are filled | 0.96: seed 3, with 32 shapes, bursts and a load of 100 |
+| A bias of at most 0.05 | By time, **0.069**: seed 11. The next is 0.037, in seed 134. By rank, a member's step and kind, under 0.005. |
+| The sum of 1 / `chance` is what was offered | 0.993 to 1.01 |
+
+**The miss.** Seed 11 has large samples every 24 s, with nearly all the bytes. The period is the longer of the cycles by samples and by bytes, so the reserve is 17 s of training. While that is built up the rate is 0.05, and afterwards 0.032, in a run of under eight periods.
+To go by samples alone would end that. But trainers whose time goes by bytes stand still for each such dump, and the stock must cover it, so that needs a race first.
+
+Memory was not read in these draws, and none of them ran on real processes.
 
 ## What is left
 
