@@ -466,3 +466,20 @@ def test_puts_that_wait_for_a_stager_take_no_more_memory_than_the_rings_leave(mo
     assert not any(receipt.dropped for receipt in node.receipts)
     fates = total(node.finish()[0])
     assert fates["sent"] == 8 * SAMPLES and fates["ring_full"] == 31 * SAMPLES
+
+
+@pytest.mark.parametrize(("puts", "dropped"), [(15, 0), (20, 12)])
+def test_a_long_steps_puts_get_twice_that_room_until_the_next_step_is_due(monkeypatch, puts, dropped):
+    """Unless they overflow even that."""
+    monkeypatch.setattr("headrace.feeder.backlog.MIXED_PUTS", 2)
+    monkeypatch.setattr("headrace.feeder.backlog.PUT_OBJECTS_BYTES", MB)
+    node = Node(0, steps_of_room=64, slots=1024)
+    run = node.attach()
+    run.feeder.ring_memory = RingMemory(total_bytes=0)
+    run.work()
+    for _ in range(puts):
+        node.rank.put(0, "plain", {"x": values(0, "plain")})
+    node.now += 3  # before the feeder comes to them
+    run.work()
+    assert sum(len(row.span) for row in run.rows if isinstance(row, Dropped)) == dropped * SAMPLES
+    assert len(run.delivered) == puts - dropped

@@ -16,6 +16,8 @@ MIXED_PUTS = 64  # only the oldest compete, which bounds the work for each block
 
 PUT_OBJECTS_BYTES = 3072  # what the feeder and the ring's table keep of a put until it has been sent
 BURST_S = 2.0  # for which a step's puts may be over that room, so that a light load loses none
+STEP_ROOMS = 2  # so many times that room they may have until the next step is due
+TAKEN_BACK = 4  # puts beyond the room, for each that is dropped
 
 MAX_CREDIT_BYTES = 32 << 20
 START_BYTES = 16 << 10
@@ -42,6 +44,8 @@ class Backlog:
         self.copies_load = 0
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
         self.objects_room_bytes = inf  # for what is kept of the puts. Their samples are in the rings.
+        self._has_overflowed = False  # since it was last empty
+        self.step_s = 0.0  # the usual one, or 0
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
     @property
@@ -51,13 +55,32 @@ class Backlog:
 
     def add(self, put: HeldPut) -> None:
         """With no room for its objects, the latest put is dropped, as from a ring that is full."""
-        is_full = PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) >= self.objects_room_bytes
-        if is_full and (self._copies or self._puts[0].put_at < self._now() - BURST_S):
-            return put.drop_unsent(Reason.RING_FULL)
+        if self._is_full():
+            return self._overflow(put)
         if not self.load:
-            self._loaded_at = self._now()
+            self._loaded_at, self._has_overflowed = self._now(), False
         self._puts.append(put)
         self.load += _load(put)
+
+    @property
+    def _rooms(self) -> float:
+        return PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) / self.objects_room_bytes
+
+    def _is_full(self) -> bool:
+        if self._rooms < 1 or self._copies:
+            return self._rooms >= 1
+        waited_s = self._now() - self._puts[0].put_at
+        is_light = not self._has_overflowed and self._rooms < STEP_ROOMS and waited_s <= (self.step_s or inf)
+        return waited_s > BURST_S and not is_light
+
+    def _overflow(self, put: HeldPut) -> None:
+        """The records of drops need the room that a step was lent, so each takes some of it back."""
+        self._has_overflowed = True
+        put.drop_unsent(Reason.RING_FULL)
+        for _ in range(TAKEN_BACK):
+            if self._rooms > 1 and len(self._puts) > MIXED_PUTS:
+                self.load -= _load(latest := self._puts.pop())
+                latest.drop_unsent(Reason.RING_FULL)
 
     def cut(self, point: float, trainers: int) -> OutgoingBlock | None:
         """Cut the next block, or return None if it is not finished yet or was corrupt.

@@ -415,7 +415,7 @@ class Feeder:
         keep_rate = news.keep_rate if news else 1.0
         flows = self._demand.flows(now, keep_rate)
         demand, step_s = float(sum(rate for _, rate in flows.nbytes)), flows.step_s
-        self._sender.step_bytes = demand * keep_rate * step_s
+        self._sender.step_bytes, self._backlog.step_s = demand * keep_rate * step_s, step_s
         is_sent, overdue_at = self._sender.drained and self.spanning.is_drained, now - max(OVERDUE_S, step_s)
         return FeederReport(
             self.id,
