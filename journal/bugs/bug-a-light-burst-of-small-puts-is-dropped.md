@@ -14,4 +14,4 @@
 
 **Test.** `test_a_long_steps_puts_get_twice_that_room_until_the_next_step_is_due` in `tests/fanout/test_claims.py`.
 
-**Cost.** Those steps with no stager now take 260 MB, against 246. One run of each.
+**Cost.** Those steps with no stager now take 260 MB, against 246. One run of each. On crowded cores, in two runs of 8106's script side by side, the feeder took 343 MB against 257, and 196 against 174; 4689f869 took 498. So 8106 stays open. Dropping a light load was judged the worse of the two.

@@ -115,7 +115,8 @@ def test_a_short_cut_from_the_stagers_that_have_the_updates_undoes_nothing():
         run.cut(machines[0], machines[1:])
         start_anew(run)
         run.wait(12)
-        run.site.network.cuts.clear()
+        for cut in [*run.site.network.cuts]:
+            run.site.network.mend(cut)
         run.start("trainer-1", "trainer-2", "trainer-3")
         goes_on_with_nothing_undone(run)
 
