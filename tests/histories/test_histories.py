@@ -1,6 +1,7 @@
 """A quick part of the random histories, and some that are written out."""
 
 import shutil
+from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
@@ -216,7 +217,7 @@ def test_what_a_retrain_will_not_have_is_saved_and_comes_back_with_the_next(laun
                 buffer.discard(draws, Reason.NON_FINITE)
             else:
                 buffer.give_back(draws)
-                buffer.note_death(draws, trainer)
+                buffer.note_death([replace(draw, is_apart=True) for draw in draws], trainer)  # in trials
         assert not buffer.undone.samples
         job.retrain(None)
         assert buffer.seen == 8 * ROWS
