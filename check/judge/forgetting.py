@@ -29,17 +29,17 @@ def lives_at_stake(ev: Evidence, order: Event) -> dict[Sample, int]:
             trained[key[:2]].append(key[2])
     latest = {ev.rank_of[put["by"]]: put["salt"] for put in puts}
     last_lives = {life_of[salt] for salt in life_of.keys() & latest.values()}
+    lives = {life_of[salt] for salt in life_of.keys() & begun}
     reached = {life: max(steps) for life, steps in trained.items()}
     reached |= {life_of[put["salt"]]: put["step"] for put in puts if put["salt"] in life_of}
     repeats = {
-        life: reached[earlier]
+        life: max(reached[each] for each in (lives | {earlier}) - {life} if each[0] == life[0])
         for life in last_lives & trained.keys()
-        for earlier in sorted(trained.keys() - {life}, key=reached.__getitem__)
+        for earlier in trained.keys() - {life}
         if earlier[0] == life[0]
         and min(trained[earlier]) <= order["last"]
         and max(trained[earlier]) >= max(order["first"], min(trained[life]))
     }
-    lives = {life_of[salt] for salt in life_of.keys() & begun}
     return {life: -1 if order["current"] else repeats.get(life, -1) for life in lives}
 
 

@@ -47,7 +47,7 @@ def test_the_wait_for_a_node_is_no_stall_of_the_training_on_that_is_to_follow():
     absences = SimpleNamespace(has_given_up=False, awaited=[Awaited("node 2", 1, 60.0, is_node=True)])
     shutdown = Shutdown(
         SimpleNamespace(log_state=log_state, published=published, version=1),
-        SimpleNamespace(awaited={}, heartbeat=1),
+        SimpleNamespace(awaited={}, heartbeat=1, answering=lambda _: []),
         SimpleNamespace(decided_at=0.0, statuses=list, takers=list, unconfirmed_s=lambda _: 0.0),
         absences,
         Config(),
