@@ -48,12 +48,12 @@ def test_a_round_that_never_ends_shuts_the_gate_for_a_bounded_time(step_s, compu
     assert all(later - earlier < PATIENCE_S for earlier, later in pairwise(heard_at))
 
 
-@pytest.mark.parametrize(("age_s", "shuts"), [(1.0, True), (1.9, False)])
-def test_the_gate_stays_open_while_blocks_are_nearly_a_step_old(age_s, shuts):
+@pytest.mark.parametrize("age_s", [1.0, 1.9, 40.0])
+def test_a_flood_that_queues_in_the_rings_does_not_switch_the_gate_off(age_s):
     rig = Rig(step_s=2)
     rig.gate.note_arrival(age_s, 1000)
     rig.gate.shut_for(0.5)
-    assert rig.gate.shut == shuts
+    assert rig.gate.shut
 
 
 @pytest.mark.parametrize("bytes_per_s", [50e6, 3e9])

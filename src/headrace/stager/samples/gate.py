@@ -3,7 +3,8 @@
 A step of the simulation arrives as a burst, and a round that meets one takes several times as long. Two
 rules prevent that. The *gate* is shut from a trainer's gradient until its next batch begins, and no samples
 are read or passed on meanwhile. Trainers then compute for a while, and that is the time for samples. The gate
-stays open if they cannot afford the wait.
+stays open if their stock is too small to afford the wait. So it never starves them, and a load that they can
+keep up with has left the rings by its next step. See journal/gate-stays-on.md.
 
 Shutting the gate does not stop what has been sent already. So all senders together have *credit* for only
 as many bytes as this stager takes in a moment, and the rest of a burst waits in the ranks' rings, where it
@@ -28,8 +29,6 @@ MIN_COMPUTE_S = 0.005
 REASSURE_EVERY_S = 0.15  # well within a feeder's patience
 # The gate stays shut for at most this share of the simulation's step, within these bounds.
 SHUT_SHARE, SHUT_BOUNDS_S = 0.5, (0.15, 1.0)
-# Blocks that arrive older than this are queueing up in the rings.
-AGE_SHARE, AGE_BOUNDS_S = 0.75, (0.5, 2.0)
 
 QUEUE_S = 0.025  # the credit is what arrives in this time, at the best recent rate
 LEAST_CREDIT_BYTES = 2 * MB
@@ -56,7 +55,6 @@ class Gate:
         self.waiting: dict[Link, int] = {}  # with the bytes of its large block
         self._arriving: dict[Link, LargeBlock] = {}
         self._shuttings = 0
-        self._backed_up_until = 0.0
         self._counted_from, self._counted_bytes, self._best_bytes_per_s = 0.0, 0, 0.0
 
     @property
@@ -119,8 +117,6 @@ class Gate:
     def note_arrival(self, age_s: float, nbytes: int) -> None:
         now = self._view.clock()
         self.oldest_s = max(self.oldest_s, age_s)
-        if age_s > (most_s := self._share_of_step_s(AGE_SHARE, AGE_BOUNDS_S)):
-            self._backed_up_until = now + most_s
         if (elapsed_s := now - self._counted_from) > RATE_OVER_S:
             self._best_bytes_per_s *= 0.5 ** (elapsed_s / RATE_HALF_LIFE_S)
             self._counted_from, self._counted_bytes = now, 0
@@ -129,11 +125,13 @@ class Gate:
 
     def shut_for(self, compute_s: float) -> None:
         """For at most twice the time that the trainer has just left us, so it is open a third of the time."""
-        if self.shut or compute_s < MIN_COMPUTE_S or self._view.clock() < self._backed_up_until:
+        if self.shut or compute_s < MIN_COMPUTE_S:
             return
         self._set(shut=True)
         self._shuttings += 1
-        self._stay_shut(self._shuttings, min(2 * compute_s, self._share_of_step_s(SHUT_SHARE, SHUT_BOUNDS_S)))
+        assignment, (least_s, most_s) = self._view.assignment, SHUT_BOUNDS_S
+        step_s = assignment.samples.stocking.step_s if assignment else 0.0
+        self._stay_shut(self._shuttings, min(2 * compute_s, max(least_s, SHUT_SHARE * step_s), most_s))
 
     def open(self) -> None:
         if self.shut:
@@ -150,10 +148,6 @@ class Gate:
             self._stay_shut(shutting, left_s - REASSURE_EVERY_S)
 
         self._view.host.after(min(left_s, REASSURE_EVERY_S), woken)
-
-    def _share_of_step_s(self, share: float, bounds_s: tuple[float, float]) -> float:
-        step_s = self._view.assignment.samples.stocking.step_s if self._view.assignment else 0.0
-        return min(max(bounds_s[0], share * step_s), bounds_s[1])
 
     def _set(self, shut: bool) -> None:
         self.shut = shut
