@@ -227,3 +227,9 @@ What is left to chance:
 
 `test_neither_outlives_the_other_and_both_come_back[sockets removed]` failed once in a whole run, with a reset in its own handshake. The doorman ends at the first proved caller that finds the sockets gone, and the test called only to bring that about.
 Most likely the member's supervisor came first, which calls until it votes. A second caller between the test's connect and its handshake breaks it too. The test now waits for that vote. To let its call be cut off was tried first, and would have left a race with the removal of the sockets.
+
+## A variable outlived its test
+
+Nine cases of `tests/plugin/test_twins.py` failed in one whole run, and passed in another of the same commit. Each wants a writer that prints nothing, and got SST's verbose log.
+`VerboseLog` set `SstCPVerbose` and never took it back, and one test of the bridge opens it in pytest's own process. Idle workers steal tests, so the two share a worker only now and then.
+Run in that order, the same nine fail each time. `VerboseLog` now restores the variable, and `tests/conftest.py` restores the whole environment after every test. A bridge starts its writer before its first stream, so no user's writer was affected.

@@ -33,6 +33,16 @@ def same_draws():
         torch.default_generator.manual_seed(0)
 
 
+@pytest.fixture(autouse=True)
+def same_environment():
+    """What a test's code sets must not reach the programs that a later test starts."""
+    before = dict(os.environ)
+    yield
+    for name in os.environ.keys() - before.keys():
+        del os.environ[name]
+    os.environ.update(before)
+
+
 @pytest.fixture
 def open_folder():
     """One that other users can enter. `tmp_path` is private, and would pass every check by itself."""

@@ -330,6 +330,16 @@ def test_a_stream_has_the_id_of_the_contact_file_that_adios2_read(tmp_path, monk
     assert found == ids[text]
 
 
+@pytest.mark.parametrize("given", [{}, {"SstVerbose": "1"}, {"SstCPVerbose": "1"}])
+def test_the_verbose_log_leaves_the_environment_as_it_was(given, monkeypatch):
+    for name, value in given.items():
+        monkeypatch.setenv(name, value)
+    before = dict(os.environ)
+    with VerboseLog():
+        assert os.environ != before
+    assert os.environ == before
+
+
 @pytest.fixture
 def bridges(tmp_path):
     first, other = (WriterNews([tmp_path / "note"], 600, lambda: "", shares_stream=True) for _ in range(2))

@@ -32,7 +32,9 @@ class VerboseLog:
         asked = os.environ.get("SstVerbose")  # noqa: SIM112
         self._is_wanted = asked is not None
         level = max(LEVEL, int(asked)) if asked and asked.isdecimal() else LEVEL
-        os.environ["SstVerbose" if self._is_wanted else "SstCPVerbose"] = str(level)
+        self._variable = "SstVerbose" if self._is_wanted else "SstCPVerbose"
+        self._value_before = os.environ.get(self._variable)
+        os.environ[self._variable] = str(level)
         sys.stderr.flush()
         self._python, self._real = sys.stderr, os.dup(2)
         _switch_stderr(os.fdopen(self._real, "w", buffering=1, closefd=False))
@@ -48,6 +50,9 @@ class VerboseLog:
             self._end_file()
         faulthandler.disable()
         os.close(self._real)
+        del os.environ[self._variable]  # or a writer that is started later would print all this too
+        if self._value_before is not None:
+            os.environ[self._variable] = self._value_before
 
     def trim(self) -> None:
         """Discard old output. The file before the present one stays, since a line may be on its way there."""
