@@ -280,5 +280,15 @@ def topology(directory):
     assert result["promises_held"] and result["max_sockets"] > 0
 
 
+@tiny
+def version(directory):
+    """So short a run may end before its second version, and so have no means."""
+    options = f"--stagers 2 --seconds 4 --set training.batch=8 training.compute_ms=50 --under {directory}"
+    result = main("version", f"{options} --keep", FEEDERS_A_STAGER=1)
+    assert result["failures"] == [] and result["max_sockets"] > 0
+    readings = [json.loads(path.read_text().splitlines()[0])[2] for path in directory.glob("*/*.readings")]
+    assert {"stager_ms", "mb_in"} <= {key for reading in readings for key in reading}
+
+
 if __name__ == "__main__":
     RUNS[sys.argv[1]](Path(sys.argv[2]))

@@ -1,0 +1,1 @@
+"""What a version costs a stager, in the shape of a large grid."""
