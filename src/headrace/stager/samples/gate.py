@@ -2,9 +2,9 @@
 
 A step of the simulation arrives as a burst, and a round that meets one takes several times as long. Two
 rules prevent that. The *gate* is shut from a trainer's gradient until its next batch begins, and no samples
-are read or passed on meanwhile. Trainers then compute for a while, and that is the time for samples. The gate
-stays open if their stock is too small to afford the wait. So it never starves them, and a load that they can
-keep up with has left the rings by its next step. See journal/gate-stays-on.md.
+are read, passed on or thinned meanwhile. Trainers then compute for a while, and that is the time for samples.
+The gate stays open if their stock is too small to afford the wait. So it never starves them, and a load that
+they can keep up with has left the rings by its next step. See journal/gate-stays-on.md.
 
 Shutting the gate does not stop what has been sent already. So all senders together have *credit* for only
 as many bytes as this stager takes in a moment, and the rest of a burst waits in the ranks' rings, where it

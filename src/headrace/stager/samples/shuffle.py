@@ -441,10 +441,11 @@ class Shuffler:
             return
         if view.config.staging.stock == "steps":
             self._mind_arrears(pause_s)
-        self._reweigh()
+        if not self.gate.shut:
+            self._reweigh()
         if idle or view.me in view.assignment.samples.laggards:
             self._hand_over(consumers, keep=-1)
-        else:
+        elif not self.gate.shut:
             self._thin()
             if level := self._samples_for(self._stocking.level_s):
                 self._hand_over(consumers, GIVE_DOWN_TO * level)
