@@ -252,7 +252,8 @@ def test_a_drain_gives_up_a_feeders_samples_only_while_a_stager_has_room(fill, g
 
 
 def test_a_block_that_is_slow_to_arrive_is_answered_meanwhile():
-    view, link = Mock(clock=lambda: 0.0, most_sample_bytes=0, **{"host.now": lambda: 0.0}), Mock(received=0)
+    view = Mock(clock=lambda: 0.0, most_sample_bytes=0, members={}, **{"host.now": lambda: 0.0})
+    link = Mock(received=0)
     inlet = Inlet(Mock(), view, link, Hello(1, 2, "samples", 0.0))
     view.clock = lambda: 10.0
     for link.received, answers in (0, 1), (100, 2), (200, 2):

@@ -152,6 +152,13 @@ class Columns:
             for at, size, rows in self._columns
         ]
 
+    def bytes_between(self, lo: int, hi: int) -> int:
+        """Of samples lo..hi-1."""
+        nbytes = 0
+        for _, size, rows in self._columns:
+            nbytes += size * (hi - lo if rows is None else int(rows[hi]) - int(rows[lo]))
+        return nbytes
+
     def cut(self, lo: int, hi: int) -> list[Bytes]:
         """Views that, joined, are the columns of samples lo..hi-1 alone."""
         return [self.data[start:stop] for start, stop in self.extents(lo, hi)]

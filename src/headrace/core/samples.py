@@ -155,7 +155,7 @@ class Holdout:
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
 
     def __contains__(self, put: PutId) -> bool:
-        return self._has(put, put.step)
+        return bool(self._below or self._members) and self._has(put, put.step)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
         """Whether the window that begins with this put has some steps that are held out, and some not.

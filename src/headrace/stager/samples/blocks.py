@@ -73,7 +73,7 @@ class StoredBlock:
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""
-        return len(self.columns.data) * samples / len(self.span)
+        return len(self.columns.data) * samples / self.columns.count
 
     @property
     def nbytes(self) -> int:
@@ -87,7 +87,7 @@ class StoredBlock:
     @property
     def waiting(self) -> int:
         """Its unseen samples."""
-        return sum(hi - lo for lo, hi in self.unseen)
+        return count_in(self.unseen)
 
     @property
     def shape(self) -> tuple[str, bytes]:
@@ -119,7 +119,7 @@ class Draw:
 
     @property
     def nbytes(self) -> int:
-        return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
+        return self.block.columns.bytes_between(self.lo, self.hi)
 
 
 def seen_draws(block: StoredBlock) -> list[Draw]:
@@ -127,7 +127,15 @@ def seen_draws(block: StoredBlock) -> list[Draw]:
 
 
 def count_of(draws: list[Draw]) -> int:
-    return sum(draw.hi - draw.lo for draw in draws)
+    return sum([draw.hi - draw.lo for draw in draws])
+
+
+def count_in(ranges: list[tuple[int, int]]) -> int:
+    """A plain loop, since there is mostly one range, and a generator would take three times as long."""
+    samples = 0
+    for lo, hi in ranges:
+        samples += hi - lo
+    return samples
 
 
 def without(draws: list[Draw], taken: list[Draw]) -> list[Draw]:

@@ -87,7 +87,7 @@ class FatalPuts:
         return [self._cases[each] for each in self.accused(block, fresh) if each in self._cases]
 
     def is_suspect(self, draw: Draw) -> bool:
-        return any(case.is_suspect for case in self._cases_of(draw.block, draw.fresh))
+        return bool(self._cases) and any(case.is_suspect for case in self._cases_of(draw.block, draw.fresh))
 
     def turn(self, draw: Draw, trainer: int) -> tuple[bool, int]:
         """Whether its next trial should wait, and how many its put has failed."""
@@ -101,7 +101,7 @@ class FatalPuts:
 
     def is_fatal(self, block: StoredBlock) -> bool:
         """Whether its fresh samples are to be dropped."""
-        return any(case.is_fatal for case in self._cases_of(block, fresh=True))
+        return bool(self._cases) and any(case.is_fatal for case in self._cases_of(block, fresh=True))
 
     def take_fatal_replays(self) -> set[Accused]:
         """Their cases are closed, since after a retrain they are replayed again."""

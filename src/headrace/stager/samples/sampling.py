@@ -66,7 +66,8 @@ class Strata(Generic[Block]):
             self._rows.append([])
             self._sizes.append(0)
         self._sizes[number] += 1
-        self._append(self._rows[number], block, put)
+        self._places[block] = put, len(row := self._rows[number])
+        row.append(block)
 
     def remove(self, block: Block) -> None:
         put, place = self._places.pop(block)
@@ -75,10 +76,9 @@ class Strata(Generic[Block]):
         row[place] = None
         self._sizes[number] -= 1
         if self._sizes[number] < (1 - MOST_GAPS) * len(row):
-            self._rows[number] = []
-            for other in row:
-                if other is not None:
-                    self._append(self._rows[number], other, self._places[other][0])
+            row[:] = others = [other for other in row if other is not None]
+            for place, other in enumerate(others):
+                self._places[other] = self._places[other][0], place
 
     def pick(self) -> Block:
         """The next block, which stays here until it is removed. There must be at least one."""
@@ -96,10 +96,6 @@ class Strata(Generic[Block]):
     def _row_of(self, put: PutId) -> int:
         kind = self._kinds.setdefault(put.kind, len(self._kinds) % KINDS)
         return (kind << BAND_BITS) + (abs(put.rank) >> self._shift)
-
-    def _append(self, row: list[Block | None], block: Block, put: PutId) -> None:
-        self._places[block] = put, len(row)
-        row.append(block)
 
 
 class DrawOrder(Generic[Block]):
@@ -138,17 +134,18 @@ class DrawOrder(Generic[Block]):
             self._by_age = sorted((born, serial) for serial, (_, _, born) in self._blocks.items())
 
     def discard(self, block: Block) -> None:
-        if block in self._overdue:
-            self._overdue.remove(block)
-        elif block in self._recent:
+        if block in self._serials:
             self._recent.remove(block)
             del self._blocks[self._serials.pop(block)]
+        elif block in self._overdue:
+            self._overdue.remove(block)
 
     def take(self) -> Block:
         """The next block to draw from. There must be at least one."""
         first, second = (self._recent, self._overdue) if self._overdue_last else (self._overdue, self._recent)
-        picks = [(first or second).pick() for _ in range(1 + self._overdue_last)]
-        block = min(picks, key=self._taken_share) if self._overdue_last else picks[0]
+        block = (strata := first or second).pick()
+        if self._overdue_last:
+            block = min(block, strata.pick(), key=self._taken_share)
         self.discard(block)
         return block
 
@@ -173,9 +170,11 @@ class DrawnShares:
         self._come[put] += samples
 
     def note_waiting(self, put: PutId, more: int) -> None:
-        self._waiting[put] += more
-        if self._waiting[put] <= 0:
-            del self._waiting[put], self._come[put]
+        if (waiting := self._waiting.get(put, 0) + more) > 0:
+            self._waiting[put] = waiting
+        else:
+            self._waiting.pop(put, None)
+            self._come.pop(put, None)
 
     def taken(self, put: PutId) -> float:
         return 1 - self._waiting[put] / max(self._come[put], self._waiting[put])

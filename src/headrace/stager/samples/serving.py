@@ -53,13 +53,14 @@ class BatchServer:
         sessions, self._awaits_a_shape = list(sessions), False
         self.batcher.shortlist.trainers = max(1, len(sessions))
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
-        if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
-            buffer.expire(view.host.now())
+        if not hungry:
+            return
+        buffer.expire(view.host.now())  # a block may have arrived too old, or have aged, since the last tick
         if buffer.is_busy:  # what it would draw may be due to be dropped
             return
         if buffer.undone.held_back_kinds:  # or be about to prove outdated: see past/outdated.py
             return
-        is_expiring = bool(hungry) and self._has_expiring_samples()
+        is_expiring = self._has_expiring_samples()
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not (self._batches or is_expiring) and buffer.ready and self._awaits_a_mix(waited_s):

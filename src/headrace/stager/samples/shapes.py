@@ -17,22 +17,23 @@ MEMORY_BATCHES = 16
 
 class ShapeIndex:
     def __init__(self) -> None:
-        self._blocks: dict[Shape, Counter[StoredBlock]] = {}  # with their samples, never 0
+        self._blocks: dict[Shape, dict[StoredBlock, int]] = {}  # with their samples, never 0
         self.samples: Counter[Shape] = Counter()  # their sums. The shape whose turn is next comes first.
 
     def note(self, block: StoredBlock, more: int) -> None:
         """So many of the block's samples have come or, if negative, gone."""
         if (blocks := self._blocks.get(shape := block.shape)) is None:
-            blocks = self._blocks[shape] = Counter()
-        blocks[block] += more
+            blocks = self._blocks[shape] = {}
         self.samples[shape] += more
-        if not blocks[block]:
-            del blocks[block]
+        if samples := blocks.get(block, 0) + more:
+            blocks[block] = samples
+        else:
+            blocks.pop(block, None)
         if not blocks:
             del self._blocks[shape], self.samples[shape]
 
     def forget(self, block: StoredBlock) -> None:
-        if blocks := self._blocks.get(block.shape):
+        if (blocks := self._blocks.get(block.shape)) and block in blocks:
             self.note(block, -blocks[block])
 
     def end_turn(self, schemas: dict[str, bytes]) -> None:
@@ -75,6 +76,7 @@ class Gathering:
             self._places, self._fresh = places, self._fresh + (fresh - self._fresh) / MEMORY_BATCHES
 
     def count(self) -> float:
-        shapes = self._unseen.samples
+        if len(shapes := self._unseen.samples) < 2:
+            return 0.0
         further = len(shapes) - len(dict(shapes.keys()))
         return min(further * self._places, MOST_GATHERED_BATCHES * self._fresh)

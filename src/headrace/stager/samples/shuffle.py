@@ -100,13 +100,13 @@ class Inlet(Receiver):
 
     def reopen_window(self) -> None:
         """Tell a stager that there is room again. It sends nothing meanwhile, so no answer would."""
-        if not self._window and self._sender in self._view.members and self._shuffler.window:
+        if not self._window and self._sender in self._view.members:
             self._answer()
 
     def show_progress(self) -> None:
         """A block may take longer to arrive than a drain waits for a silent link."""
         received, at = self._at_answer
-        if self._view.clock() > at + SHOW_PROGRESS_S and self.link.received != received:
+        if self.link.received != received and self._view.clock() > at + SHOW_PROGRESS_S:
             self._answer()
 
     def turn_away(self) -> None:
@@ -129,14 +129,14 @@ class Inlet(Receiver):
         self._taken += 1
 
     def _answer(self) -> None:
-        self._at_answer: tuple[int, float] = self.link.received, self._view.clock()
-        self._answered, self._window = self._taken, self._shuffler.window
-        credit = 0 if self._view.is_leaving else self._shuffler.gate.credit
-        most_bytes = self._view.most_sample_bytes
-        most_bytes = int(most_bytes) if math.isfinite(most_bytes) else 0
-        self.link.send(
-            Taken(self._taken, self._window, credit, self._shuffler.crowded, most_bytes, self._shuffler.room)
-        )
+        view, shuffler = self._view, self._shuffler
+        self._at_answer: tuple[int, float] = self.link.received, view.clock()
+        self._answered = self._taken
+        # Only stagers hand samples over.
+        self._window, room = (shuffler.window, shuffler.room) if self._sender in view.members else (0, 0)
+        credit = 0 if view.is_leaving else shuffler.gate.credit
+        most_bytes = int(view.most_sample_bytes) if math.isfinite(view.most_sample_bytes) else 0
+        self.link.send(Taken(self._taken, self._window, credit, shuffler.crowded, most_bytes, room))
 
 
 @dataclass(slots=True)
@@ -169,10 +169,12 @@ class Outlet(Receiver):
 
     @property
     def has_room(self) -> bool:
+        if not self.unanswered:  # as it mostly is. There is no credit before the first answer.
+            return self._credit > 0 and self._link is not None
         within = (
             self._unanswered_bytes < min(WINDOW_BYTES, self._credit) and len(self.unanswered) < WINDOW_BLOCKS
         )
-        return within and self._answered >= 0 and not (self.down or self._is_silent)
+        return within and not self._is_silent
 
     @property
     def _is_silent(self) -> bool:
@@ -415,11 +417,13 @@ class Shuffler:
         view, self._is_idle = self._view, idle
         demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
         consumers = self.takers
+        now, has_window = view.clock(), self.window > 0
         for inlet in list(self._inlets.values()):
-            inlet.reopen_window()
+            if has_window:
+                inlet.reopen_window()
             inlet.show_progress()
         for peer, outlet in list(self._outlets.items()):
-            rested = outlet.down and view.clock() - outlet.waiting_since > REDIAL_S
+            rested = outlet.down and now - outlet.waiting_since > REDIAL_S
             needed = peer in demand_weights or peer in consumers or outlet.unanswered
             if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
@@ -545,7 +549,7 @@ class Shuffler:
         for peer in demand_weights:
             if peer != view.me:
                 outlet = self._outlet(peer)
-                if outlet.down or (not outlet.has_room and outlet.waiting_since < stalled_before):
+                if outlet.down or (outlet.waiting_since < stalled_before and not outlet.has_room):
                     continue
             # The jitter keeps a regular pattern of blocks from always falling to the same members.
             if (owed := of_all.get(peer, 0.0) + of_rank.get(peer, 0.0) + nbytes * random()) > most:
@@ -555,7 +559,8 @@ class Shuffler:
         share, limit = nbytes / sum(demand_weights.values()), MOST_OWED_BLOCKS * max(nbytes, MB)
         for balances in of_all, of_rank:
             for peer, demand_weight in demand_weights.items():
-                balances[peer] = min(limit, balances.get(peer, 0.0) + share * demand_weight)
+                owed = balances.get(peer, 0.0) + share * demand_weight
+                balances[peer] = owed if owed < limit else limit
             balances[chosen] = max(-limit, balances.get(chosen, 0.0) - nbytes)
         return chosen
 

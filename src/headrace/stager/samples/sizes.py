@@ -19,7 +19,7 @@ REMEMBERED = 2048  # arrivals
 
 
 def size_class(block: StoredBlock) -> int:
-    return (len(block.columns.data) // len(block.span)).bit_length()
+    return (len(block.columns.data) // block.columns.count).bit_length()
 
 
 class SizeMix:
@@ -78,7 +78,7 @@ class Overflows:
     def note_arrival(self, block: StoredBlock) -> None:
         come, lost = self._come[block.weight], self._lost[block.weight]
         come[size_class(block)] += 1
-        self._largest = max(self._largest, block.nbytes if len(block.span) == 1 else 0)
+        self._largest = max(self._largest, block.nbytes if block.columns.count == 1 else 0)
         if come.total() > REMEMBERED:
             self._largest //= 2
             for each in come:

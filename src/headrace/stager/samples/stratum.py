@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from headrace.core.stored.eras import Steps, spanning
 from headrace.core.untracking import untrack
-from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
+from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, count_in, fits
 from headrace.stager.samples.replay_weights import Floats, Loads, Weigh
 from headrace.stager.samples.sizes import FEW, SizeMix, size_class
 
@@ -49,7 +49,7 @@ class Stratum(BlockPool):
     def add(self, block: StoredBlock) -> None:
         super().add(block)
         block.hide_from_the_collector()
-        self.counts.append(sum(hi - lo for lo, hi in block.seen))
+        self.counts.append(count_in(block.seen))
         self.ranks.append(block.span.put.rank % (1 << 16))
         self._births.append(block.born)
         self._weights.append(1.0)
@@ -209,7 +209,7 @@ class Circle(NamedTuple):
                 point = start + (point + turns.setdefault(start, random.getrandbits(62))) % (end - start)
                 place = bisect_right(ends, point)
                 seen = self.blocks[index := int(self.order[place])].seen
-                before_end = (ends[place] - point - 1 + self.shift) % sum(hi - lo for lo, hi in seen) + 1
+                before_end = (ends[place] - point - 1 + self.shift) % count_in(seen) + 1
                 lo, hi = _run_from(seen, before_end)
                 count = min(hi - lo, min(end, ends[place]) - point, end - (at + turn) % total, stop - at)
                 at += count

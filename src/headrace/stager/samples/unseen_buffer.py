@@ -25,7 +25,14 @@ from headrace.core.settings.memory_budget import USUAL_NODE_BYTES, Models, divid
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.records import Reason
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
+from headrace.stager.samples.blocks import (
+    BLOCK_OVERHEAD_BYTES,
+    BlockPool,
+    Draw,
+    StoredBlock,
+    count_in,
+    count_of,
+)
 from headrace.stager.samples.chores import BLOCKS_A_TURN, Chore, walk
 from headrace.stager.samples.fatal_puts import FatalPuts
 from headrace.stager.samples.replay_weights import ReplayWeights
@@ -127,11 +134,10 @@ class UnseenBuffer:
         failed: tuple[int, ...] | None = None,
     ) -> None:
         """`died` and `failed` come with a handover: see Block."""
-        put, random = span.put, self._random.random
+        put, count, random = span.put, columns.count, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind) * put_weight
-        block = StoredBlock(
-            span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
-        )
+        priority = (1 - random()) * chance / weight
+        block = StoredBlock(span, columns, hop, born, priority, random(), [(0, count)])
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
         block.deaths, block.put_weight, block.attempt = died, put_weight, attempt
         if (died or failed is not None) and not self.fatal_puts.is_fatal(block):
@@ -141,10 +147,10 @@ class UnseenBuffer:
         self.schemas[put.kind], self._last_sample_bytes = columns.schema, block.bytes_of(1)
         self._sieves.note_arrival(put)
         self.queue.note_arrival(block)
-        self._shares.note_arrival(put, len(span))
+        self._shares.note_arrival(put, count)
         self._room.note_arrival(block)
-        self._weights.note_held(born, len(span), chance, weight)
-        self._count_ready(block, len(span))
+        self._weights.note_held(born, count, chance, weight)
+        self._count_ready(block, count)
         self._add_unseen(block)
 
     @property
@@ -205,12 +211,12 @@ class UnseenBuffer:
                 through, caught = sieve.split(draw.lo, draw.hi)
                 kept += through
                 for lo, hi in caught:
-                    self._drop(replace(draw, lo=lo, hi=hi), Reason.THINNED)
+                    self._drop(Draw(block, lo, hi, True, draw.fresh_chance), Reason.THINNED)
             if kept:  # as a block apart, since what is out in batches keeps the chance that it had
                 left = replace(block, unseen=kept, seen=[], used=0, stands_for=0.0, luck=random())
                 left.chance, left.thinnings, left.is_sifted = chance, self._thresholds.count, True
                 left.priority = (1 - random()) * chance / block.weight
-                self._count_ready(left, sum(hi - lo for lo, hi in kept))
+                self._count_ready(left, count_in(kept))
                 self._add_unseen(left)
             yield
 
@@ -253,7 +259,7 @@ class UnseenBuffer:
                 self._count_ready(block, lo - hi)
                 self._drop(Draw(block, lo, hi, True), Reason.FATAL)
         if not block.unseen:
-            self._empty(block)
+            self._remove(block)
 
     def _evict_fatal(self) -> Chore:
         for block in walk([self._unseen]):
@@ -341,12 +347,15 @@ class UnseenBuffer:
 
     def _empty(self, block: StoredBlock) -> list[Draw]:
         draws = [Draw(block, lo, hi, True, self._chance(block)) for lo, hi in block.unseen]
+        self._count_ready(block, -block.waiting)
         block.unseen = []
-        self._count_ready(block, -count_of(draws))
+        self._remove(block)
+        return draws
+
+    def _remove(self, block: StoredBlock) -> None:
         self._unseen.remove(block)
         self._index_bytes -= block.columns.index_bytes
         self._queue_of(block).remove(block)
-        return draws
 
     def draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         owed = rounded(self._random, wanted * self.arrears_share) if self._arrears else 0
@@ -363,5 +372,5 @@ class UnseenBuffer:
         if stop < hi:
             block.unseen.append((stop, hi))
         elif not block.unseen:
-            self._empty(block)
+            self._remove(block)
         return Draw(block, lo, stop, True, self._chance(block))
