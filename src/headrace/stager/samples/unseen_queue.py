@@ -45,6 +45,7 @@ class UnseenQueue:
         self._newer: list[StoredBlock] = []
         self._ends: list[int] = []
         self._survey_at = -inf
+        self._due_since: float | None = None  # a survey waits for the next draw, as ticks are more frequent
         self._arrivals: deque[tuple[float, int, int]] = (
             deque()
         )  # of the newer blocks: birth, put's weight, samples
@@ -80,8 +81,8 @@ class UnseenQueue:
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
-        self._backlog_after_s, self._newer = 0.0, []
-        self._arrivals.clear()
+        self._backlog_after_s = 0.0
+        self.forget_survey()
         self._order.set_overdue(born_before, last=False)
         for block in self._open:
             if block.born < born_before:
@@ -94,7 +95,7 @@ class UnseenQueue:
         while self._arrivals and self._order.is_overdue(self._arrivals[0][0]):
             self._arrivals.popleft()
         if now >= self._survey_at:
-            self._survey(now)
+            self._newer, self._due_since = [], now
         if self._order.has_only_postponed and all(map(self.is_overdue, self._open)):
             return  # there is nothing to make way for
         for block in list(filter(self.is_overdue, self._open)):
@@ -106,13 +107,13 @@ class UnseenQueue:
 
     def _survey(self, now: float) -> None:
         blocks = [*self._order.recent, *(block for block in self._open if not self.is_overdue(block))]
-        lengths, self._newer = [len(block.span) for block in blocks], []
-        if blocks and (
-            max(lengths) > UNLIKE * min(lengths) or len({(b.weight, b.put_weight) for b in blocks}) > 1
-        ):
+        lengths, self._due_since = [block.columns.count for block in blocks], None
+        is_weighted = len({(block.weight, block.put_weight) for block in blocks}) > 1
+        if is_weighted or (blocks and max(lengths) > UNLIKE * min(lengths)):
             self._random.shuffle(blocks)
             self._newer = sorted(blocks, key=lambda block: (block.span.put.kind, block.span.put.rank))
-            self._ends = list(accumulate(self._lengths(self._newer)))
+            waiting = self._lengths(self._newer) if is_weighted else [block.waiting for block in self._newer]
+            self._ends = list(accumulate(waiting))
         self._survey_at = now + len(blocks) / SURVEYED_PER_S
 
     def _lengths(self, blocks: list[StoredBlock]) -> list[int]:
@@ -141,7 +142,7 @@ class UnseenQueue:
         return {weight: favour / least for weight, favour in favours.items()}
 
     def forget_survey(self) -> None:
-        self._newer = []
+        self._newer, self._due_since = [], None
         self._arrivals.clear()
 
     def is_overdue(self, block: StoredBlock) -> bool:
@@ -158,6 +159,8 @@ class UnseenQueue:
     def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         """Draw from the open blocks in proportion to their sizes, so that all wait about as long."""
         draws: list[Draw] = []
+        if wanted and self._due_since is not None:
+            self._survey(self._due_since)
         while wanted and self._newer and (more := self._draw_newer(wanted, schemas)):
             draws, wanted = draws + more, wanted - count_of(more)
         while wanted and self._blocks:
