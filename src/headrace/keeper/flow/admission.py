@@ -37,6 +37,10 @@ FANOUT = 16
 BLOCKS_A_BUFFER = 2048
 FILLING_MB = 256  # a buffer that is sized by the node's memory counts as no larger, for BLOCKS_A_BUFFER
 BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
+MIXING_TRAINERS = 8  # a version mixes all trainers' batches, so more than these share that number of blocks
+LEAST_BLOCKS_A_BUFFER, LEAST_BLOCKS_PER_S = 512, 16  # however many share: a batch is still drawn from 16
+# Each of a stager's links may have one block beyond its credit, which then stands ahead of slices.
+GROWN_BLOCK_BYTES = 256 << 10
 MIN_EVERY_S = 0.25
 REPORTS_PER_S = 4096
 GATHERED_AFTER_S, LONGEST_GATHERING_S = 0.5, 3.0  # see `Admission._gathering`
@@ -219,14 +223,8 @@ class Admission:
         return not self._gathered
 
     def _block_bytes(self, trainers: int) -> float:
-        """The smallest block that is affordable at the present flow.
-
-        While the buffers first fill, the flow is many times the intake, so their size limits the answer.
-        """
         buffer_bytes = self._config.staging.unseen_mb * MB or min(FILLING_MB * MB, self._capacity)
-        filling = buffer_bytes / BLOCKS_A_BUFFER
-        most = max(filling, 2 * self.throttle.intake / trainers / BLOCKS_PER_S)
-        return min(self._supply / trainers / BLOCKS_PER_S or most, most)
+        return block_bytes(trainers, self._supply, self.throttle.intake, buffer_bytes)
 
     def _on_reports(self, reports: list[FeederReport]) -> None:
         commit_log, now = self._commit_log, self._serving_clock()
@@ -335,6 +333,19 @@ class Admission:
             )
             buffer_bytes = max(1.0, self._payload * self._capacity)
             self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes
+
+
+def block_bytes(trainers: int, supply: float, intake: float, buffer_bytes: float) -> float:
+    """The smallest block that is affordable at the present flow, given in bytes a second for all trainers.
+
+    While the buffers first fill, the flow is many times the intake, so their size limits the answer.
+    Among many trainers blocks are larger, since each costs a stager time: see journal/larger-blocks.md.
+    """
+    most = max(buffer_bytes / BLOCKS_A_BUFFER, 2 * intake / trainers / BLOCKS_PER_S)
+    mixing_alone = min(supply / trainers / BLOCKS_PER_S or most, most)
+    growth = min(trainers / MIXING_TRAINERS, BLOCKS_PER_S / LEAST_BLOCKS_PER_S)
+    grown = min(growth * mixing_alone, buffer_bytes / LEAST_BLOCKS_A_BUFFER, GROWN_BLOCK_BYTES)
+    return max(mixing_alone, grown)
 
 
 TARGET_FILL, START_FILL = 0.7, 0.9
