@@ -25,6 +25,16 @@ At 29413084, on the same kind of GPU, 23 of 28 training loops matched plain PyTo
 
 At 928aa515 all 115 tests of `tests/gpu` passed there. The README's loop, and one with a stream of its own, had plain PyTorch's bits, and int8 was 0.02 of the way from them.
 Teams failed there: under DDP a team of one never joined, and in a team of two NCCL's connections were refused. [Both were the gate's doing](bugs/nccl-hangs-up-first.md).
+
+At 47755d6b, on one H200 with PyTorch 2.11 and the faster ways off in all whole runs:
+
+| Check | Result |
+|---|---|
+| `tests/gpu` | 246 of 248 pass. One is [bug 5114](bugs/bug-5114-randperm-on-a-gpu.md). The other needs `ss`, which could not start on that machine. |
+| Each mean that reached an optimizer, against the gradients that the ledger lists, through a kill and a pause | 16 of 16 kinds of loop, with no fork and no wrong batch. Float32 means are within 2.2e-7 of their norm. |
+| Training loops against plain PyTorch | 27 of 28 pass, most with the same bits. The other has a step hook that draws on the GPU, and got the refusal that the guide promised. |
+| Teams of two under FSDP and DDP | Within 7e-7 of the way from plain PyTorch's weights. Both processes shared the GPU, and NCCL used sockets on loopback. |
+
 [What has been done about the pace since](gpu-pace.md) has its own entry.
 
 Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.

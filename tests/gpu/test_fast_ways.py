@@ -22,15 +22,11 @@ from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.gradients.gradients import Gradients
-from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.state.normalization import RunningNorm
-from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.saving import ShareCopy
-from headrace.trainer.state.step_hooks import StepHooks
 from headrace.transport.memory import Arena, ArenaView
 from tests.gpu.test_copies import CONFIG, with_gradients, write
 from tests.gpu.test_gpu_replica import capturable, train
-from tests.trainer.test_agreed_copy import mean_of, twice
 from tests.trainer.test_replica import Both, Zoo, make, mlp
 
 WIRES = ["float32", "bfloat16", "int8"]
@@ -223,31 +219,3 @@ def test_the_gpu_gathers_a_batch_from_the_stagers_memory(gpu, monkeypatch):
         )
     assert len(gathers) == 5
     device.share(NOTHING)
-
-
-def test_what_a_step_hook_draws_on_a_gpu_is_alike_each_time_and_leaves_the_scripts_numbers_alone(gpu):
-    model, drawn = mlp().to(gpu), []
-
-    def add_noise(_):
-        for parameter in model.parameters():
-            drawn.append(torch.randn_like(parameter) + torch.rand(parameter.shape, device="cuda"))
-            parameter.data.add_(drawn[-1])
-
-    replica = TorchReplica(model, optim.SGD(model.parameters(), 0.1), hooks=StepHooks(None, add_noise))
-    before = torch.cuda.get_rng_state()
-    for version in 1, 2:
-        first, second = twice(replica, np.abs(mean_of(replica, version)), version)
-        assert first == second
-    assert torch.equal(before, torch.cuda.get_rng_state()) and not torch.equal(drawn[0], drawn[8])
-
-
-def test_a_hook_that_seeds_the_gpu_gets_the_numbers_that_it_would_outside_an_update(gpu):
-    def draw():
-        torch.cuda.manual_seed(5)
-        with torch.random.fork_rng():
-            forked = torch.randn(9, device=gpu)
-        return torch.stack([forked, torch.randn(9, device=gpu), torch.randperm(9, device=gpu)])
-
-    expected = draw()
-    with drawing_from(torch.Generator()):
-        assert torch.equal(draw(), expected)

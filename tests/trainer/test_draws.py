@@ -13,6 +13,7 @@ from torch import nn, optim
 from torch.nn import functional
 
 from headrace.trainer.loop.evaluation import score
+from headrace.trainer.optimizer import draws
 from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.state.garbage import uncollected
 from headrace.trainer.state.replica import TorchReplica
@@ -79,6 +80,25 @@ def test_an_update_draws_what_pytorch_would_from_that_seed(draw):
     assert torch.random.default_generator is torch.default_generator
 
 
+@pytest.mark.parametrize(
+    "draw",
+    [
+        lambda like: torch.rand(3, out=like),
+        lambda like: torch.randint(9, (3,), out=like),
+        lambda like: torch.normal(0.0, 1.0, (3,), out=like),
+        lambda like: torch.randperm(3, out=like),
+        lambda like: torch.randperm(3, device=like.device),
+        torch.rand_like,
+    ],
+)
+def test_a_draw_gets_the_generator_of_the_device_that_it_writes_to(draw, monkeypatch):
+    asked, on = set(), draws._Generators.on
+    monkeypatch.setattr(draws._Generators, "on", lambda own, device: asked.add(device) or on(own, device))
+    with drawing_from(torch.Generator()):
+        draw(like := torch.empty(3, device="meta"))
+    assert asked == {like.device}
+
+
 def test_what_draws_nothing_is_as_in_plain_pytorch():
     def compute():
         torch._foreach_mul_([square := (X.T @ X + torch.eye(3)).repeat(9, 9).sin()], 2)
@@ -134,11 +154,11 @@ def test_another_thread_gets_the_sequence_of_its_seed(place):
     assert len(drawn) >= 3 and drawn == [from_each() for _ in drawn]
 
 
-@pytest.mark.parametrize("draws", [0, 1, 3000])
-def test_an_evaluations_own_seed_repeats_nothing_though_another_thread_ran(draws):
+@pytest.mark.parametrize("count", [0, 1, 3000])
+def test_an_evaluations_own_seed_repeats_nothing_though_another_thread_ran(count):
     def evaluate(_):
         seed_all(0)
-        for _ in range(draws):
+        for _ in range(count):
             from_each()
         return other.submit(float).result()
 

@@ -14,7 +14,8 @@ from headrace.core.handlers import raise_if_a_handlers
 log = logging.getLogger(__name__)
 
 # These shorten a step, a save and a trainer's start: journal/gpu-pace.md has the counts for each. They are
-# off because no GPU has run them. Set it to 1, or to some of the names, once `pytest tests/gpu` has passed.
+# off because no whole run on a GPU has used them. Set it to 1, or to some of the names, once
+# `HEADRACE_GPU_FAST=1 pytest tests/gpu` has passed.
 VARIABLE = "HEADRACE_GPU_FAST"
 WAYS = ("kernels", "groups", "means", "statistics", "trial", "saves", "teams", "batches", "draws")
 

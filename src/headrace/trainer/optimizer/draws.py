@@ -177,6 +177,8 @@ class _Redirection(TorchDispatchMode):
                 return operator(*args, **kwargs)
         if types:  # such as a DTensor, which then makes the same call on its own part
             return NotImplemented
+        if operator is torch.ops.aten.native_dropout.default and args[0].is_cuda:
+            return _dropout_on_a_gpu(own, *args)
         names = [argument.name for argument in operator._schema.arguments]
         if "generator" not in names:  # such as `randn_like`, whose kernel calls one that takes a generator
             with self:
@@ -196,10 +198,22 @@ class _Redirection(TorchDispatchMode):
         return torch.Generator().manual_seed(checksum(repr([drawn, shard]).encode()))
 
 
+def _dropout_on_a_gpu(generator: torch.Generator, values: Any, share: float, is_training: bool | None) -> Any:
+    """That kernel takes no generator. This is the same one, under the name by which it does."""
+    if is_training is False or share == 1:  # nothing is drawn
+        return torch.native_dropout(values, share, is_training)
+    kept, mask = torch._fused_dropout(values, 1 - share, generator)
+    return kept, mask.bool()
+
+
 def _backends(args: Any, kwargs: Any) -> Any:
     """A sparse or a quantized tensor has kernels of its own."""
-    keys = (torch._C._dispatch_keys(each) for each in tree_leaves((args, kwargs)) if torch.is_tensor(each))
-    return reduce(or_, keys, _CPU) & _BELOW_MODES
+    return reduce(or_, map(torch._C._dispatch_keys, _tensors_in(args, kwargs)), _CPU) & _BELOW_MODES
+
+
+def _tensors_in(args: Any, kwargs: Any) -> list[torch.Tensor]:
+    """`out` is among them, which is all that tells where `randperm` draws."""
+    return [*filter(torch.is_tensor, tree_leaves((args, kwargs)))]
 
 
 def _count_writes(operator: Any, args: Any) -> None:
@@ -210,7 +224,8 @@ def _count_writes(operator: Any, args: Any) -> None:
 
 
 def _device_of(args: Any, kwargs: Any) -> torch.device | None:
-    if any(isinstance(each, FakeTensor) for each in args):  # with which a DTensor works shapes out
+    tensors = _tensors_in(args, kwargs)
+    if any(isinstance(each, FakeTensor) for each in tensors):  # with which a DTensor works shapes out
         return None
-    devices = [kwargs.get("device"), *(each.device for each in args if isinstance(each, torch.Tensor))]
+    devices = [kwargs.get("device"), *(each.device for each in tensors)]
     return next(filter(None, devices), torch.device("cpu"))
