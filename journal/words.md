@@ -170,3 +170,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | `launch/process_tree.py` | `transport/process_tree.py`, since a bridge ends its writer by it too |
 | `Reservoir.blocks`; `fair_draw`; `Giver.bequeath` | [`walk`, in a chore; `FairDraw`](reservoir-sweeps.md); [`Testator`](bequests-with-receipts.md) |
 | `AsProducer` and `AsBridge` (`replay/putting.py`); `replay/streams.py`; `Holes` | [`bridge/pipeline.py`; `replay/bp.py` and `iterations.py`; `CheckedDataset`](replay-only-reads.md) |
+| `Routes.root`, `Routes.root_group` | [`Routes.parts`](slices-in-parts.md) |

@@ -1,6 +1,6 @@
 import math
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import pytest
@@ -68,7 +68,7 @@ def test_slices_cover_the_model_and_each_has_a_present_owner_in_every_group(coun
     assert edges[0] == 0 and edges[-1] == elements and edges[1:-1:2] == edges[2::2]
     for piece in range(routes.slices):
         assert routes.bounds(piece)[0] < routes.bounds(piece)[1]
-        assert routes.root_group(piece) in routes.groups
+        assert {part.root for part in routes.parts(piece)} <= {routes.owner(g, piece) for g in routes.groups}
         for g in routes.groups:
             assert routes.owner(g, piece) in {member.id for member in layout.groups[g]} - suspected
             if len(layout.groups[g]) == len(max(layout.groups, key=len)):
@@ -82,11 +82,10 @@ def test_hundreds_of_stagers_need_few_peers_and_move_a_few_models_each(count, el
     routes = Routes(grid(count, elements), ())
     peers, sent = defaultdict(set), Counter()
     for piece in range(routes.slices):
-        lo, hi = routes.bounds(piece)
-        root = routes.owner(routes.root_group(piece), piece)
         for g in routes.groups:
             owner = routes.owner(g, piece)
-            for lower, upper in [(owner, root), *((member, owner) for member in routes.present[g])]:
+            along_row = [(member, *routes.bounds(piece), owner) for member in routes.present[g]]
+            for lower, lo, hi, upper in [*((owner, *part) for part in routes.parts(piece)), *along_row]:
                 if lower != upper:
                     for one, other in ((lower, upper), (upper, lower)):
                         peers[one].add(other)
@@ -115,8 +114,7 @@ def test_a_missing_member_costs_nobody_a_second_column_of_links(count, elements)
 def most_peers(routes):
     peers = {member: set(row) for row in routes.present for member in row}
     for piece in range(routes.slices):
-        root = routes.root(piece)
-        for g in routes.groups:
+        for (*_, root), g in product(routes.parts(piece), routes.groups):
             peers[root].add(owner := routes.owner(g, piece))
             peers[owner].add(root)
     return max(map(len, peers.values()))
@@ -136,15 +134,18 @@ def test_an_int8_gradient_has_small_slices_and_about_as_many_as_float32():
 @pytest.mark.parametrize("elements", [1_000_000, 3_333_333, 25_000_000, 100_000_000])
 def test_a_slices_trip_is_at_most_half_of_the_exchange_in_any_grid(count, elements):
     layout = grid(count, elements)
-    hops = len(layout.groups[0]) + len(layout.groups) - 2
-    share = hops * Routes(layout, ()).largest_bytes / layout.model.nbytes  # both go there and back
+    routes = Routes(layout, ())
+    part_bytes = 4 * max(hi - lo for piece in range(routes.slices) for lo, hi, _ in routes.parts(piece))
+    trip_bytes = (len(layout.groups[0]) - 1) * routes.largest_bytes + (len(layout.groups) - 1) * part_bytes
+    share = trip_bytes / layout.model.nbytes  # both go there and back
     assert share <= (0.1 if count >= 512 and elements >= 25_000_000 else 0.5)
 
 
 @pytest.mark.parametrize("elements", [1_000_000, 25_000_000, 100_000_000])
 def test_a_stagers_messages_grow_no_faster_than_its_row(elements):
-    slices = [Routes(grid(count, elements), ()).slices for count in (512, 2048, 8192)]
-    assert all(more <= 2 * fewer for fewer, more in pairwise(slices))
+    grids = [Routes(grid(count, elements), ()) for count in (512, 2048, 8192)]
+    parts = [sum(len(routes.parts(piece)) for piece in range(routes.slices)) for routes in grids]
+    assert all(more <= 2 * fewer for fewer, more in pairwise(parts))
 
 
 @pytest.mark.parametrize(("elements", "slices"), [(10_000, 1), (100_000, 3), (1_000_000, 8)])

@@ -33,9 +33,8 @@ def share_between_racks(groups, members):
     def crossing(groups):
         routes, total = Routes(Layout(1, groups, ModelSpec(4_000_000, "float32", 0)), ()), 0
         for piece in range(routes.slices):
-            lo, hi = routes.bounds(piece)
-            for g in routes.groups:
-                peers = [*routes.present[g], routes.root(piece)]
+            for g, (lo, hi, root) in ((g, part) for g in routes.groups for part in routes.parts(piece)):
+                peers = [*routes.present[g], root]
                 total += 2 * (hi - lo) * sum(rack[peer] != rack[routes.owner(g, piece)] for peer in peers)
         return total
 

@@ -168,6 +168,7 @@ SumRow(s, p) ==
         /\ UNCHANGED <<etcd, control, stager, trainer, partials, pieces, ghosts, faults>>
 
 \* The root's sum of the rows, and the way of that piece of the mean to this stager, as one step.
+\* A slice in parts is several pieces. That they go along a row together only leaves out some schedules.
 TakeMean(s, p) ==
     LET plan == stager[s].order.plan
         rows == {Row(id[1]) : id \in plan.ids}

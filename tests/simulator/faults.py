@@ -14,7 +14,7 @@ from headrace.core.stored.records import CommitPointer
 from tests.simulator import grey
 from tests.simulator.network import End
 from tests.simulator.phases import PHASES
-from tests.simulator.scenario import GREY
+from tests.simulator.scenario import GREY, IN_PARTS
 from tests.simulator.site import Post, Site
 from tests.simulator.storage import Platter
 from tests.simulator.world import Action
@@ -63,7 +63,7 @@ class Faults:
         if site.scenario.late_share:
             others = self._kinds[: random.choice((0, 2, 4, 8))]
             self._kinds = others + [Faults.aim_at_phases] * max(1, len(others))
-        if any(seed in seeds for seeds in GREY):
+        if any(seed in seeds for seeds in (*GREY, IN_PARTS[::2])):
             self._kinds += [Faults.turn_grey] * len(self._kinds)
         self._aims: dict[str, None] = {}  # the phases at which a strike is waiting
         self._victim = random.randrange(len(site.platters))

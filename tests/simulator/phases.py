@@ -7,7 +7,7 @@ from unittest.mock import patch
 from headrace.core.messages import Slice, WantSlices
 from headrace.protocol.round import partial_sums
 from headrace.protocol.round.allreduce import AllReduce, Received
-from headrace.protocol.round.attempt import MEAN
+from headrace.protocol.round.attempt import is_of_the_mean
 from headrace.protocol.round.round import Round
 from tests.simulator.truth import Truth
 
@@ -42,7 +42,7 @@ def watch_phases(truth: Truth, seen: Callable[[str], None]) -> ExitStack:
         match event:
             case Received(_, WantSlices()):
                 seen("fetching")
-            case Received(_, Slice(stage=stage, attempt=attempt)) if stage == MEAN:
+            case Received(_, Slice(attempt=attempt) as piece) if is_of_the_mean(piece):
                 if decision and decision.attempt == attempt:
                     seen("spreading")
 

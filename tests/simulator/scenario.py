@@ -52,6 +52,9 @@ CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
 SPANNING = range(9_000_000, 9_100_000)  # as seeds of pairs or windows, with a kind that spans ranks
 FORGETTING = range(9_600_000, 9_700_000)  # steps are forgotten amid the faults: see forgetting.py
+IN_PARTS = range(
+    9_800_000, 9_900_000
+)  # as seeds of several other kinds, with slices in parts; every other is grey
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
 
 
@@ -90,6 +93,7 @@ class Scenario:
     racks: int = 0  # node-N is in rack N modulo this; with 0, none is known
     stands_for: int = 0  # if set, the grid counts as large, and is paced as if each stager were so many
     spans: bool = False  # see spanning.py
+    joined_turns: int = 0  # if set, slices become the parts of so many for each owner
 
     @property
     def witnesses(self) -> int:
@@ -101,6 +105,8 @@ class Scenario:
         for module, name, value in (
             (layout, "MIN_SLICE_BYTES", slice_bytes),
             (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
+            (layout, "LEAST_TURNS", self.joined_turns or model_bytes),
+            (layout, "LONGEST_TRIP", math.inf),
             (view, "THREADS_FROM_BYTES", 0 if self.threads else model_bytes + 1),
             (
                 reducer,
@@ -139,6 +145,10 @@ def draw(seed: int) -> Scenario:
     if seed in SPANNING:
         like = draw(seed - SPANNING.start + (WINDOWS_FROM if seed % 3 == 1 else CUTTING_FROM))
         return dataclasses.replace(like, spans=True)
+    if seed in IN_PARTS:
+        firsts = 0, MISSING_FROM, INT8[0].start, INT8[1].start, PACKED[1].start
+        like, pick = draw(seed - IN_PARTS.start + firsts[seed % len(firsts)]), Random(f"parts {seed}").choice
+        return dataclasses.replace(like, slices=pick((16, 32)), joined_turns=pick((1, 2, 3)))
     if seed in FORGETTING:
         firsts = CARRYING.start, CARRYING.start, WINDOWS_FROM, CUTTING_FROM, SPANNING.start
         like = draw(seed - FORGETTING.start + firsts[seed % len(firsts)])

@@ -6,7 +6,8 @@ from unittest.mock import patch
 import pytest
 
 from headrace.protocol.recovery import replays
-from tests.simulator.scenario import GREY, INT8
+from headrace.protocol.round.attempt import Attempt
+from tests.simulator.scenario import GREY, IN_PARTS, INT8
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = 500, 10
@@ -65,6 +66,13 @@ def test_every_promise_holds_under_grey_faults(seeds):
 @pytest.mark.parametrize("seeds", INT8, ids=["with misses and grey faults", "plain"])
 def test_every_promise_holds_on_an_int8_wire(seeds):
     check_seeds(seeds[:CHUNK], must_see=("used", "versions", "faults"))
+
+
+@pytest.mark.parametrize("first", IN_PARTS[: 3 * CHUNK : CHUNK])
+def test_every_promise_holds_where_slices_have_parts(first):
+    with patch.object(Attempt, "_take_part", autospec=True, side_effect=Attempt._take_part) as take_part:
+        check_seeds(range(first, first + CHUNK), must_see=("used", "versions", "faults"))
+    assert take_part.called
 
 
 def test_every_promise_holds_where_lost_versions_are_made_again():

@@ -109,9 +109,9 @@ Stage = dict[tuple[int, int], float]  # how long the slices take that go from on
 
 def trip_s(routes: Routes, network: Network) -> float:
     """The slice that is written last is copied to its root and back, one copy after another."""
-    hops = max(map(len, routes.present)) + len(routes.groups) - 2
-    nbytes = routes.bounds(0)[1] * routes.model.nbytes / routes.model.elements
-    return 2 * hops * nbytes / network.link_bytes_s
+    along_row = (max(map(len, routes.present)) - 1) * routes.bounds(0)[1]
+    along_column = (len(routes.groups) - 1) * routes.parts(0)[0].hi
+    return 2 * (along_row + along_column) * routes.model.nbytes / routes.model.elements / network.link_bytes_s
 
 
 def tail_s(job: Job, routes: Routes, exchange_s: float, stages: int, network: Network) -> float:
@@ -176,6 +176,7 @@ def stages_of(routes: Routes, network: Network, cards: int) -> tuple[Stage, Stag
     """
     itemsize = routes.model.nbytes / routes.model.elements
     slices_bytes = [(hi - lo) * itemsize for lo, hi in map(routes.bounds, range(routes.slices))]
+    parts = [routes.parts(piece) for piece in range(routes.slices)]
     usual_bytes_s = cards * min(network.link_bytes_s, SLICE_BYTES_S)
     slowest_bytes_s = min(network.slowest_link_bytes_s, usual_bytes_s)
     rows: Stage = defaultdict(float)
@@ -184,8 +185,9 @@ def stages_of(routes: Routes, network: Network, cards: int) -> tuple[Stage, Stag
         owned_s: dict[int, float] = defaultdict(float)
         for piece, nbytes in enumerate(slices_bytes):
             owned_s[owner := routes.owner(group, piece)] += nbytes / slowest_bytes_s + MESSAGE_S
-            if owner != (root := routes.root(piece)):
-                columns[owner, root] += nbytes / usual_bytes_s + MESSAGE_S
+            for lo, hi, root in parts[piece]:
+                if owner != root:
+                    columns[owner, root] += (hi - lo) * itemsize / usual_bytes_s + MESSAGE_S
         rows |= {(m, owner): s for owner, s in owned_s.items() for m in routes.present[group] if m != owner}
     return rows, columns
 

@@ -4,6 +4,9 @@ A group (a row) shuffles samples, sums gradients and reports to the keeper toget
 cut into slices. Each has an *owner* in every group, which sums it for that group, and one of those
 owners is its *root*, which sums it for all. One slice makes a tree; many make a grid in which every
 node sends about twice the model's size.
+
+A small model in a large grid has few slices, so that rows need few messages. Each then travels along its
+column in *parts*, each with a root of its own, so that no root has a whole column's slices to receive.
 """
 
 import math
@@ -12,7 +15,7 @@ from collections.abc import Callable, Container, Iterable, Iterator
 from functools import cached_property, lru_cache
 from itertools import pairwise
 from operator import attrgetter
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, NamedTuple, TypeVar
 
 from msgspec import Meta, Struct
 
@@ -27,6 +30,10 @@ LONGEST_DESCRIPTION = 4096
 GROWTH = 4  # of a large model's first slices, from one size to the next
 FEW_HOPS, MOST_SHRINKING = 10, 8  # beyond those of 32 stagers, the least slice shrinks, to 16 KB
 TURNS = 32  # of a row. With 16, the few roots' links were slower than all the others by a tenth.
+ROW_SLICE_BYTES = 64 << 10  # far smaller slices become the parts of one of about this size
+LEAST_TURNS = 4  # of a row that such slices leave, so that the sum still overlaps the backward pass
+LEAST_GAIN = 1.5  # times fewer slices, for which that is worth a longer trip
+LONGEST_TRIP = 0.5  # as a share of the exchange
 MOST_MOVED = 2  # of the other members, for each one that joins or is lost, unless a row comes or goes
 
 
@@ -234,6 +241,28 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     )
 
 
+def _join_turns(slices: int, width: int, groups: int, model_bytes: int) -> list[int]:
+    """Which of a row's turns become one: the first of each, and their end. Empty, if that would gain little.
+
+    A slice is a message to each row-mate and one from each, but only one to its root and back. So nearly all
+    messages are along rows. See journal/slices-in-parts.md.
+    """
+    turns, odd = divmod(slices, width)
+    joined = max(LEAST_TURNS, round(model_bytes / width / ROW_SLICE_BYTES))
+    trip = (width - 1) * -(-turns // joined) + groups - 1  # in parts, of which the exchange has `slices`
+    if odd or turns < LEAST_GAIN * joined or trip > LONGEST_TRIP * slices:
+        return []
+    return [turns * turn // joined for turn in range(joined + 1)]
+
+
+class SlicePart(NamedTuple):
+    """The elements of a slice that one root sums. Most slices have one part, which is all of them."""
+
+    lo: int
+    hi: int
+    root: int
+
+
 def _share_out(row: list[int], width: int) -> dict[int, list[int]]:
     """By each empty place in the row, the members that take turns at its slices."""
     present = [member for member in row if member]
@@ -273,9 +302,16 @@ class Routes:
         sound = [g for g in self.groups if 2 * len(self._able[g]) >= self._width]
         self._fixed_roots = (sound or self.groups) if sound != self.groups else []  # their groups
         self._heirs_by_column: dict[int, dict[int, int]] = {}
-        self._edges = cut_into_slices(
+        self._edges = self._part_edges = cut_into_slices(
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
         )
+        self._joined = _join_turns(len(self._edges) - 1, self._width, len(self._rows), self.model.nbytes)
+        if self._joined:
+            self._edges = [
+                self._part_edges[first * self._width + column * (stop - first)]
+                for first, stop in pairwise(self._joined)
+                for column in range(self._width)
+            ] + [self.model.elements]
         self.slices = len(self._edges) - 1
 
     @cached_property
@@ -295,14 +331,23 @@ class Routes:
         cycle = max(len(self._rows), len(stand_ins))
         return stand_ins[(column if self._fixed_roots else (turn + column) % cycle) % len(stand_ins)]
 
-    def root_group(self, piece: int) -> int:
+    def parts(self, piece: int) -> list[SlicePart]:
+        """Rising. Each has the root that it would have as a slice of its own in that column."""
         turn, column = divmod(piece, self._width)
+        first, stop = self._joined[turn : turn + 2] or (turn, turn + 1)
+        at = first * self._width + column * (stop - first)
+        return [
+            SlicePart(lo, hi, self.owner(self._root_group(first + n, column), piece))
+            for n, (lo, hi) in enumerate(pairwise(self._part_edges[at : at + stop - first + 1]))
+        ]
+
+    def _root_group(self, turn: int, column: int) -> int:
         if self._fixed_roots:
             return self._fixed_roots[column % len(self._fixed_roots)]
         group = (turn + column) % len(self._rows)
         if column in self._stand_ins[group] and (heirs := self._heirs(column)):
             return heirs[group]
-        return group if self.present[group] else self.groups[piece % len(self.groups)]
+        return group if self.present[group] else self.groups[(turn * self._width + column) % len(self.groups)]
 
     def _heirs(self, column: int) -> dict[int, int]:
         """For each group with nobody in this column, another that has; or none, if there are too few."""
@@ -314,9 +359,6 @@ class Routes:
             }
             self._heirs_by_column[column] = heirs
         return self._heirs_by_column[column]
-
-    def root(self, piece: int) -> int:
-        return self.owner(self.root_group(piece), piece)
 
     def owned_by(self, group: int, member: int) -> list[int]:
         if member not in self._able[group]:

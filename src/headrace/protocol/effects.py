@@ -147,7 +147,7 @@ class Sum:
 
 @dataclass(slots=True)
 class Store:
-    """Copy a slice of the mean into its attempt's result, and answer with a `Summed` event for `job`."""
+    """Copy the terms, end to end, into their attempt's result, and answer with a `Summed` event for `job`."""
 
     job: Sum
 

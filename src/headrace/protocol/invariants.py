@@ -30,8 +30,9 @@ from headrace.core.stored.records import (
     Segment,
     Version,
 )
+from headrace.core.stretches import Stretches
 from headrace.protocol.replica.batches import between
-from headrace.protocol.round.attempt import MEAN, PARTIAL
+from headrace.protocol.round.attempt import PARTIAL, is_of_the_mean
 
 PROMPT_S = 0.05  # a stager that answers every heartbeat within this is owed its copy of the mean
 
@@ -56,8 +57,9 @@ class _Attempt:
     routes: tuple[object, ...] = ()  # all of the assignment that decides who sums what
     suspected: list[int] = field(default_factory=list)
     partials: set[int] = field(default_factory=set)
-    means: dict[int, tuple[int, int]] = field(default_factory=dict)  # by first element: checksum and samples
-    copied: dict[int, int] = field(default_factory=dict)  # the lengths of those that reached a second stager
+    # By stage and first element: checksum and samples.
+    means: dict[tuple[int, int], tuple[int, int]] = field(default_factory=dict)
+    copied: Stretches = field(default_factory=Stretches)  # the elements that reached a second stager
 
 
 @dataclass
@@ -153,8 +155,8 @@ class Invariants:
             case messages.GroupReport(statuses, row=row):
                 for status in (*statuses, *(row.unpack() if row else ())):
                     self._on_status(receiver, status, now)
-            case Slice() if message.stage == MEAN:
-                self._attempts[message.attempt].copied[message.lo] = message.hi - message.lo
+            case Slice() if is_of_the_mean(message):
+                self._attempts[message.attempt].copied.add(message.lo, message.hi)
             case messages.BatchRef(batch, parts):
                 self._batches[self._trainers[receiver], batch] = parts
             case messages.Verdict(number, version):
@@ -204,9 +206,9 @@ class Invariants:
             same = self._scattered.setdefault((piece.source, piece.lo, piece.hi), piece.check) == piece.check
             same &= self._weights.setdefault(piece.source, piece.samples) == piece.samples
             require("I6", same, "two vectors have one partial sum's id")
-        elif piece.stage == MEAN:
+        elif is_of_the_mean(piece):
             mean = piece.check, piece.samples
-            same = self._attempts[piece.attempt].means.setdefault(piece.lo, mean) == mean
+            same = self._attempts[piece.attempt].means.setdefault((piece.stage, piece.lo), mean) == mean
             require("I8", same, "one attempt has two means")
 
     def _on_verdict(self, trainer: int, number: int, version: int) -> None:
@@ -301,7 +303,7 @@ class Invariants:
         exact &= all(weight == samples for _, weight in attempt.means.values())
         require("I8", exact, "a mean is not over exactly its version's partial sums")
         if self._prompt_stagers(old.term, attempt, now) >= 2:
-            require("I9", sum(attempt.copied.values()) == self._elements, "a mean was decided with one copy")
+            require("I9", attempt.copied.elements == self._elements, "a mean was decided with one copy")
 
     def _on_partial(self, partial: PartialSum, version: Version) -> None:
         number, base_state = version.decision.version, version.decision.base_state

@@ -41,7 +41,10 @@ class EventBatches(Message):
 
 
 class Slice(Cargo):
-    """Stage 0 is a partial sum's, for its owner; 1 a group's sum, for the root; 2 the mean, going back."""
+    """Stage 0 is a partial sum's, for its owner; 1 a group's sum, for the root; 2 the mean, going back.
+
+    Of a slice that has several parts, stage 1 is of one part, and stage 3 is its mean, going down the column.
+    """
 
     stage: int
     base: int

@@ -25,7 +25,7 @@ from headrace.protocol.effects import (
     Sum,
     Withdraw,
 )
-from headrace.protocol.round.attempt import MEAN, PARTIAL, Attempt, Effects, HeldSlice, Inputs
+from headrace.protocol.round.attempt import PARTIAL, Attempt, Effects, HeldSlice, Inputs, is_of_the_mean
 
 MAX_ATTEMPTS = 4  # the decided one, the planned one, and those whose plan is still on its way
 MAX_DONORS = 4
@@ -149,7 +149,7 @@ class AllReduce:
             return True
         if message.stage == PARTIAL:
             return message.source in self._own
-        return message.attempt in self._attempts and (message.stage == MEAN or message.base >= self.base)
+        return message.attempt in self._attempts and (is_of_the_mean(message) or message.base >= self.base)
 
     # The leader's word.
 

@@ -32,7 +32,7 @@ from headrace.protocol.effects import (
     Sum,
 )
 from headrace.protocol.round.allreduce import AllReduce, Assigned, Event, LinkRestored, Received, Summed
-from headrace.protocol.round.attempt import MEAN
+from headrace.protocol.round.attempt import MEAN, PART_OF_MEAN
 from headrace.protocol.round.reach import Hails, neighbours
 from headrace.stager.training.peers import GradientLinks
 from headrace.stager.view import View
@@ -40,7 +40,8 @@ from headrace.stager.view import View
 RESEND_S = 0.05
 WORKERS_FROM_BYTES = 2 << 20  # of terms: fewer are read in about the time that handing them over takes
 FAR_AHEAD = 1024  # versions, or terms
-STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)")  # for the trace
+# Their names in the trace.
+STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)", "stage 3 (its parts)")
 
 
 @dataclass
@@ -173,7 +174,7 @@ class Reducer:
                     recorder.mark(f"holds its {name}", base=result.base)
 
     def _trace_slice(self, message: Message, how: str) -> None:
-        if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage <= MEAN:
+        if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage < len(STAGES):
             self._view.recorder.stretch(f"{STAGES[message.stage]} {how}", message.base)
 
     @property
@@ -189,11 +190,11 @@ class Reducer:
             stalled, _ = result.placed.setdefault(job.lo, (None, NOTHING))
             if stalled:  # I10: the rest of a half-received frame must not land on the slice that we write
                 self.links.fence(stalled)
-        elif len(job.terms) > 1:
+        elif len(job.terms) > 1 or job.stage == PART_OF_MEAN:
             out = view.memory.scratch(out.nbytes).view(model.dtype)
         work, span = plan(job, out, model), None
         if view.recorder.on:  # with the wait for a thread
-            name = f"sum for stage {job.stage}" if plan is _sum else "copy of the mean"
+            name = f"sum for stage {min(job.stage, MEAN)}" if plan is _sum else "copy of the mean"
             (span := ExitStack()).enter_context(view.recorder.span(name))
         if view.uses_threads and len(job.terms) * out.nbytes >= WORKERS_FROM_BYTES:
             view.host.in_thread(work, partial(self._on_summed, result, job, out, span))
@@ -282,7 +283,7 @@ def _sum(job: Sum, out: Vector, model: ModelSpec) -> Callable[[], int]:
 
 def _store(job: Sum, out: Vector, model: ModelSpec) -> Callable[[], int]:
     def store() -> int:
-        out[:] = job.terms[0]
+        np.concatenate(job.terms, out=out)
         return checksum_of(out)()
 
     return store
