@@ -38,7 +38,7 @@ def read_claims(records: Path) -> Claims:
     """Those of the first keeper that had the whole ledger and the last checkpoint."""
     whole = (path for path in sorted(records.glob("keeper-*.zip")) if zipfile.Path(path, "claims").exists())
     if (path := next(whole, None)) is None:
-        raise SystemExit(f"No keeper in {records} could read the run: see the logs in their archives.")
+        raise SystemExit(f"Run `claims` for the keepers in {records}. If it fails, see their archives' logs.")
     with ZipFile(path) as archive, archive.open("claims.npz") as arrays:
         claims = msgspec.msgpack.decode(archive.read("claims")) | dict(np.load(arrays))
     claims["reasons"] = Counter(claims["reasons"])

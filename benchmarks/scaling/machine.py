@@ -1,8 +1,8 @@
 """One machine of a scaling run: it starts its own processes, watches them, and packs up what they wrote.
 
 It has a desk and a run directory of its own, and hears from no other machine. The first keeper's machine
-also follows the run's status. At the end every keeper's reads the ledger, so that the ledger itself need not
-travel. Every machine draws the same victims for the workload's pauses, and pauses those that are its own.
+also follows the run's status. Every machine draws the same victims for the workload's pauses, and pauses
+those that are its own.
 The leader's machine kills its keeper, and a row's machines their processes, if they are asked to.
 """
 
@@ -161,15 +161,22 @@ def follow_status(run: Path, opens_at: float, statuses: list[dict[str, Any]]) ->
             statuses.append(brief | {"quiet": quiet, "at_s": round(time.monotonic() - opens_at, 1)})
 
 
-def pack_claims(archive: ZipFile, desk: Desk, workload: Workload) -> None:
+def add_claims(options: argparse.Namespace) -> dict[str, Any]:
+    """Reads a keeper's ledger into its archive. That takes minutes at full size, and would slow a run."""
     from benchmarks.harness.evidence import gather_claims  # imports PyTorch
 
-    # The other keepers are out of sight, so the close must be named. A run that did not close fails here.
-    claims = vars(gather_claims(headrace.Ledger.open(desk.run, close=1), workload))
+    desk = Desk(options.directory.resolve())
+    try:
+        # The other keepers are out of sight, so the close must be named. A run that did not close fails here.
+        claims = vars(gather_claims(headrace.Ledger.open(desk.run, close=1), desk.workload()))
+    except MissingFile as error:  # only two of three keepers need have the last checkpoint
+        return {"error": str(error)}
     arrays = {name: claims.pop(name) for name in list(claims) if isinstance(claims[name], np.ndarray)}
-    with archive.open("claims.npz", "w") as file:
-        np.savez(file, **arrays)
-    archive.writestr("claims", msgspec.msgpack.encode(claims | {"reasons": dict(claims["reasons"])}))
+    with ZipFile(options.records / f"keeper-{options.index}.zip", "a", ZIP_LZMA) as archive:
+        with archive.open("claims.npz", "w") as file:
+            np.savez(file, **arrays)
+        archive.writestr("claims", msgspec.msgpack.encode(claims | {"reasons": dict(claims["reasons"])}))
+    return {"error": ""}
 
 
 def see_headrace_out(processes: Processes, closes_at: float) -> str:
@@ -292,7 +299,4 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
             archive.write(path, path.relative_to(desk.directory))
         for path in logs.iterdir():
             archive.writestr(f"logs/{path.name}", path.read_bytes()[-LOG_TAIL_BYTES[options.role] :])
-        if options.role == "keeper":
-            with suppress(MissingFile):  # only two of three keepers need have the last checkpoint
-                pack_claims(archive, desk, workload)
     return {"error": error}

@@ -1,7 +1,8 @@
 """Weak scaling on separate machines that share no file system, beside Gloo's all-reduce.
 
 Start `machine` once on every machine, by whatever means, with the same HEADRACE_SECRET, sizes and --start.
-Each leaves one small archive. Collect those in one directory, and `judge` it. A run has one `keeper`
+Each leaves one small archive. Once nothing else is being timed, have `claims` read the keepers' ledgers into
+theirs. Collect the archives in one directory, and `judge` it. A run has one `keeper`
 machine for each address, and as many `training` and `simulation` machines as its nodes and feeders fill.
 `gloo`, on each training machine, leaves a file that `judge` reads too. The machines' clocks should agree
 within a few tens of milliseconds.
@@ -24,7 +25,7 @@ from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.scaling.links import measure_link
-from benchmarks.scaling.machine import ROLES, address, run_machine
+from benchmarks.scaling.machine import ROLES, add_claims, address, run_machine
 
 
 def sized(options: argparse.Namespace) -> Workload:
@@ -60,6 +61,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser("python -m benchmarks scaling", description=__doc__)
     verbs = parser.add_subparsers(dest="verb", required=True)
     machine = verbs.add_parser("machine", help="play one machine's part in a run")
+    claims = verbs.add_parser("claims", help="add what a keeper's ledger says to that keeper's archive")
+    claims.add_argument("--directory", type=Path, required=True, help="the one that its `machine` worked in")
     gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
     links = verbs.add_parser("links", help="play one machine's part in measuring the links")
     judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
@@ -68,9 +71,9 @@ def parse(argv: list[str]) -> argparse.Namespace:
     compare = verbs.add_parser("compare", help="judge a run of Headrace and one of the peer")
     compare.add_argument("ours", type=Path, help="the directory of Headrace's records")
     compare.add_argument("peer", type=Path, help="the directory of the peer's records")
-    for verb in (machine, gloo, links, judge):
+    for verb in (machine, claims, gloo, links, judge):
         verb.add_argument("records", type=Path, help="the directory of records")
-    for verb in (machine, gloo, links):
+    for verb in (machine, claims, gloo, links):
         verb.add_argument("--index", type=int, required=True, help="among the machines of its role, from 0")
     for verb in (machine, gloo):
         verb.add_argument("--trainers", type=int, required=True)
@@ -140,6 +143,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     options = parse(argv)
     if options.verb == "machine":
         return run_machine(sized(options), options)
+    if options.verb == "claims":
+        return add_claims(options)
     if options.verb == "links":
         return measure_link(options)
     # The rest import PyTorch, which simulation machines need not have.

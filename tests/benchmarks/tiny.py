@@ -227,6 +227,9 @@ def scaling(directory):
             )
         ]
         assert [machine.wait() for machine in machines] == [0] * 4
+        with pytest.raises(SystemExit, match="Run `claims`"):
+            main("scaling", f"judge {records}")
+        assert main("scaling", f"claims {records} --index 0 --directory {directory / '0'}") == {"error": ""}
     result = main("scaling", f"judge {records}")
     assert result["failures"] == [] and result["yardstick"]["ideal_ms"] > 500
     (saved := directory / "tiny.json").write_text(json.dumps(result))
