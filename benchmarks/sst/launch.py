@@ -32,6 +32,7 @@ ENVIRONMENT = {
 class Tuning(msgspec.Struct):
     piece_kb: int = 4096
     parameters: dict[str, str] = {}  # SST's own, over those in `for_engine`
+    unseen_mb: int = 0  # less than the workload's, so that a slow link carries only what is trained on
     meet: str = ""  # the URL at which a layered workload's trainers meet; by default, a file on the desk
     cohorts: int = 1  # ranks feed only the trainers of their own, so that streams do not grow as N squared
 
@@ -54,7 +55,8 @@ class Tuning(msgspec.Struct):
     def parse(cls, settings: list[str], **defaults: int) -> Self:
         """From words such as `piece_kb=1024` and `SpeculativePreloadMode=ON`."""
         parameters = defaults | dict(setting.split("=", 1) for setting in settings)
-        return cls(int(parameters.pop("piece_kb", cls().piece_kb)), parameters)
+        own = {key: int(parameters.pop(key)) for key in ("piece_kb", "unseen_mb") if key in parameters}
+        return cls(parameters=parameters, **own)
 
     def write(self, desk: Desk) -> None:
         (desk.directory / "tuning.json").write_bytes(msgspec.json.encode(self))

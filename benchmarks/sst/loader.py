@@ -62,9 +62,9 @@ class Loader:
 
 
 class Buffer:
-    def __init__(self, workload: Workload) -> None:
+    def __init__(self, workload: Workload, unseen_mb: int = 0) -> None:
         staging, training = workload.settings["staging"], workload.training
-        self.room = staging["unseen_mb"] << 20
+        self.room = (unseen_mb or staging["unseen_mb"]) << 20
         self._reservoir_room = staging["reservoir_mb"] << 20 if training.replay_share else 0
         warm_heap(self.room + self._reservoir_room)
         self._batch, self._mean_replayed = training.batch, training.batch * training.replay_share
@@ -130,11 +130,11 @@ class Buffer:
 def _load(desk: Desk, number: int, slots: Bytes, pipe: Connection) -> None:
     die_with_parent()
     workload, library, streams = desk.workload(), adios.ADIOS(), []
-    buffer = Buffer(workload)
+    tuning = Tuning.at(desk)
+    buffer = Buffer(workload, tuning.unseen_mb)
     slots.fill(0)
     pids, opened = (desk.counters(name, workload.training.trainers) for name in ("pids", "opened"))
     pids[number] = os.getpid()
-    tuning = Tuning.at(desk)
     ranks = tuning.cohort_of(number, workload.training.trainers, workload.simulation.ranks)
     await_stream(desk, ranks[-1])
     while not (pids.all() and opened[pids < os.getpid()].all()):  # see await_stream
