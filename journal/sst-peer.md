@@ -66,3 +66,20 @@ until it is in a range of its own. Readers open about one stream a second, so 32
 
 In network namespaces on one machine, with 16 trainers capped at 800 Mbit/s and `machines.toml`, DDP's step ended 495 ms after the backward pass
 with buckets of 4 MB, which is one layer, and 881 ms after it with 25 MB. Those are medians of only four and two versions.
+
+### Behind a slow link
+
+With [faults on machines](where-the-time-goes.md#the-peer) the peer made no version, and we took it that its streams had not opened. They take 0.19 s each, since SST's handshake waits four times for a delayed acknowledgement.
+But a reader that is alone in its process has every piece pushed to it, whether it wants it or not. Behind a slow link, the opening flood then stands ahead of its first batch, and DDP waits for that.
+
+In namespaces, with 4 trainers, 32 ranks, `full-1m.toml`'s three faults and one run of 20 s each:
+
+| `--sst` | Versions | A version, ms | A rank's longest step, s |
+|---|---|---|---|
+| As it was | 2 | 4,652 | 12.9 |
+| `unseen_mb=24` | 0 | | 12.0 |
+| `SpeculativePreloadMode=OFF` | 8 | 2,479 | 4.0 |
+| Both | 8 | 2,213 | 0.01 |
+| **Both, and BBR for Gloo** | 9 | **2,156** | 0.03 |
+
+`unseen_mb` keeps a loader's stock to little more than one burst, so that its link carries only what is trained on. The 32 ranks also touch 6 GB before they open, which took most of a minute on two shared cores. So give a `--start` that is 70 s ahead.

@@ -156,10 +156,10 @@ def measure(
 
 def headline(result: dict[str, Any]) -> Figures:
     """From what `judge` gives. The limit is an ideal all-reduce on the measured links: see yardstick.py."""
-    pace = result["yardstick"]
+    pace = {"version_ms": None, "counted": None} | result["yardstick"]  # it may have made no two versions
     return {
         "The pace": {
-            "a version, ms": round(pace["version_ms"]),
+            "a version, ms": pace["version_ms"] and round(pace["version_ms"]),
             "the limit, ms": pace["ideal_ms"] and round(pace["ideal_ms"]),
             "the share of gradients that counted": pace["counted"],
             "the share of the limit's pace": pace["ideal_share"],
