@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
+from msgspec import Struct
+
 from headrace.core.messages import Message
 from headrace.core.messages.rosters import Roster
 from headrace.core.stored.records import Decision
@@ -118,19 +120,17 @@ class Report:
 PartialSumEffect = Wake | Stream | Withdraw | Seal | Report
 
 
-# A stager's all-reduce.
+# A stager's all-reduce. What is made for each slice is a Struct, which is built without running any Python.
 
 
-@dataclass(slots=True)
-class Send:
+class Send(Struct):
     peer: int
     message: Message
     payload: Buffer | None = None
     after_others: bool = False  # the decision does not wait for it, so what has just arrived goes first
 
 
-@dataclass(slots=True)
-class Sum:
+class Sum(Struct):
     """Add the terms, which all start at element `lo`, and answer with a `Summed` event for this job.
 
     The stage is that of the slice that results: see `Slice`. A mean goes into its attempt's result.
@@ -165,8 +165,7 @@ class DropResult:
     attempt: int
 
 
-@dataclass(slots=True)
-class MeanStored:
+class MeanStored(Struct):
     """These elements of the attempt's result are in place, though nobody may apply them yet."""
 
     attempt: int

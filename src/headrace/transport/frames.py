@@ -122,12 +122,10 @@ class Outbox:
 
 
 def _flat(buffer: Any) -> memoryview:
-    if isinstance(buffer, np.ndarray):
-        if not buffer.nbytes:
-            return memoryview(b"")
-        if buffer.dtype.kind != "u":
-            buffer = buffer.reshape(-1).view(np.uint8)  # dates, for one, cannot be exported as they are
-    return memoryview(buffer).cast("B")
+    try:
+        return memoryview(buffer).cast("B")
+    except (TypeError, ValueError):  # an array that is empty, has gaps, or is of dates, for one
+        return buffer.reshape(-1).view(np.uint8).data if buffer.nbytes else memoryview(b"")
 
 
 class Inbox:
@@ -157,7 +155,7 @@ class Inbox:
         self._start = self._end = 0
         self._bulk: Bytes | None = None
         self._missing: memoryview | None = None  # the part of the bulk that is still to come
-        self._hash, self._check = xxh3_64(), 0  # what the bulk hashes to so far, and should in the end
+        self._hash, self._check = xxh3_64(), 0  # what a long bulk hashes to so far; and any should
         self._digest = 0  # of the bulk, once none is missing
         self._cargo: Cargo | None = None  # whose payload the bulk is; None if it is a message
         self._payload_bytes = 0  # that will follow, if the bulk is a message
@@ -206,7 +204,7 @@ class Inbox:
     def pop(self, place: Callable[[Message, int], Bytes]) -> tuple[Message, Bytes] | None:
         """The next whole frame, verified. Raises BadFrame."""
         if self._bulk is not None:
-            return self._pop_bulk(place)
+            return self._pop_bulk(place) if self._missing is None else None
         staging, start = self._staging, self._start
         body_start = start + HEADER_BYTES
         if body_start > self._end:
@@ -243,30 +241,33 @@ class Inbox:
             target = place(message, payload_bytes)
             assert target.nbytes == payload_bytes
             self._expect(target, message.check, message)
-            return self._pop_bulk(place)
+            return self._pop_bulk(place) if self._missing is None else None
         if payload_bytes:
             raise BadFrame("a payload came with a message that carries none")
         return message, NOTHING
 
     def _expect(self, bulk: Bytes, check: int, cargo: Cargo | None) -> None:
         self._bulk, self._check, self._cargo = bulk, check, cargo
-        self._hash.reset()
         missing = bulk.data
+        if len(missing) > READ_BYTES:
+            self._hash.reset()
         count = min(len(missing), self._end - self._start)
         missing[:count] = self._staging[self._start : self._start + count]
         self._start += count
         self._filled(missing, count)
 
     def _filled(self, missing: memoryview, count: int) -> None:
-        self._hash.update(missing[:count])
+        """A long bulk is hashed as it comes, and a short one at once when it is whole."""
+        assert self._bulk is not None
+        if is_long := len(self._bulk) > READ_BYTES:
+            self._hash.update(missing[:count])
         if count < len(missing):
             self._missing = missing[count:]
         else:
-            self._missing, self._digest = None, self._hash.intdigest()
+            self._missing = None
+            self._digest = self._hash.intdigest() if is_long else xxh3_64_intdigest(self._bulk.data)
 
     def _pop_bulk(self, place: Callable[[Message, int], Bytes]) -> tuple[Message, Bytes] | None:
-        if self._missing is not None:
-            return None
         bulk, cargo = self._bulk, self._cargo
         assert bulk is not None
         self._bulk = self._cargo = None

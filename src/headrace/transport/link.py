@@ -62,6 +62,9 @@ GATHERED_BYTES = 128 << 10  # of small slices for one peer, which share a write 
 # Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
 # signed rather than encrypted, in a handshake: see handshake.py.
 NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss, KeepersReplaced)
+ABOUT_THE_LINK = frozenset(
+    (AddStripe, Padding, OwnCards, AvoidCard, KeepersReplaced, Heartbeat, FrameNumber, WantStripes)
+)  # no other kind need be shown to `takes`
 
 
 @dataclass
@@ -182,6 +185,7 @@ class SocketLink:
         self._lent_memory = self._needs_secrecy = False
         self._finishing = self._awaits_room = self._will_read_on = self._held = False
         self._parked = False  # held, and not watched
+        self._is_remote = False  # proved, and over TCP
         self._wants_threads = False
         self._connecting: Connecting | None = None
         self.paths: list[NetworkPath] = []  # that lead to the peer, if known
@@ -386,6 +390,7 @@ class SocketLink:
 
     def _on_proved(self) -> None:
         self.proved, self._handshake, self._steps = True, None, None
+        self._is_remote = self._sock is not None and self._sock.family != socket.AF_UNIX
         if not self._finishing:
             self._inbox = Inbox()
         if self._tell_listener:
@@ -409,7 +414,7 @@ class SocketLink:
     # Carrying frames.
 
     def _watch_rate(self) -> None:
-        if self.proved and (sock := self._sock) is not None and sock.family != socket.AF_UNIX:
+        if self._is_remote and (sock := self._sock) is not None:
             self._network.rate_caps.watch(sock, self._flow)
 
     def _write(self) -> None:
@@ -445,7 +450,7 @@ class SocketLink:
         for _ in range(READS_A_TURN):
             if (sock := self._sock) is None:
                 return
-            if self._inbox and self._is_due_for_threads():
+            if self._wants_threads and self._inbox and self._may_have_threads():
                 return self._start_threads()
             if self._held:
                 self._parked = True
@@ -473,7 +478,7 @@ class SocketLink:
             self._loop.soon(self._read)
 
     def _deliver(self) -> None:
-        while self._inbox and not self._is_due_for_threads():
+        while self._inbox and not (self._wants_threads and self._may_have_threads()):
             try:
                 arrived = self._inbox.pop(self._place)
             except BadFrame as error:
@@ -482,17 +487,20 @@ class SocketLink:
                 return self._refuse("there is no memory for what it would send")
             if arrived is None or not self._inbox:  # `place` may have closed the link
                 return
-            if self._network.takes(self, arrived[0], is_first=not self._known):
-                continue
-            if isinstance(arrived[0], FrameNumber):
-                self._next_number = arrived[0].number + 1
-            elif not isinstance(arrived[0], WantStripes):  # without threads a link stays one connection
+            if type(arrived[0]) not in ABOUT_THE_LINK or not self._takes(arrived[0]):
                 self._known = True
                 self.receiver.on_message(self, *arrived)
             del arrived  # so that its memory can take the next payload
 
+    def _takes(self, message: Message) -> bool:
+        if isinstance(message, FrameNumber):
+            self._next_number = message.number + 1
+            return True
+        # Without threads a link stays one connection, whatever the peer wants.
+        return isinstance(message, WantStripes) or self._network.takes(self, message, not self._known)
+
     def _place(self, message: Message, nbytes: int) -> Bytes:
-        self._known |= not isinstance(message, Padding)
+        self._known = self._known or not isinstance(message, Padding)
         return self.receiver.place(self, message, nbytes)
 
     # Carrying frames on threads.
@@ -506,8 +514,8 @@ class SocketLink:
         self.close()
         return stripe
 
-    def _is_due_for_threads(self) -> bool:
-        return self._wants_threads and self.proved and self._sending
+    def _may_have_threads(self) -> bool:
+        return self.proved and self._sending
 
     def _start_threads(self) -> None:
         paths = self._network.cards.to_stripe_over(self.peer, self._path) if self._path else []

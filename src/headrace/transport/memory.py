@@ -88,6 +88,11 @@ class IdleGrains:
             yield range(first * GRAIN_BYTES, stop * GRAIN_BYTES)
 
 
+class _PoolLoan(weakref.ref[Bytes]):
+    __slots__ = ("room",)
+    room: Bytes
+
+
 class BufferPool:
     """Buffers of a few fixed sizes that are used again and again, so that their pages stay mapped.
 
@@ -102,6 +107,7 @@ class BufferPool:
     def __init__(self, allocate: Callable[[int], Bytes]) -> None:
         self._allocate = allocate
         self._free: defaultdict[int, deque[tuple[int, Bytes]]] = defaultdict(deque)  # and when freed
+        self._loans: dict[int, _PoolLoan] = {}  # by their own ids. `weakref.finalize` costs twice as much.
         self._trims = 0
 
     def take(self, nbytes: int) -> Bytes:
@@ -113,7 +119,8 @@ class BufferPool:
             room = self._allocate(size)
         # Built on a memoryview, not sliced: only then do its views keep it alive, and not just the room.
         array: Bytes = np.frombuffer(room.data, np.uint8, nbytes)
-        weakref.finalize(array, self._give_back, room).atexit = False
+        loan = _PoolLoan(array, self._give_back)
+        loan.room, self._loans[id(loan)] = room, loan
         return array
 
     def trim(self) -> list[Bytes]:
@@ -126,7 +133,8 @@ class BufferPool:
         self._trims += 1
         return idle
 
-    def _give_back(self, room: Bytes) -> None:
+    def _give_back(self, loan: weakref.ref[Bytes]) -> None:
+        room = self._loans.pop(id(loan)).room
         self._free[len(room)].append((self._trims, room))
 
 

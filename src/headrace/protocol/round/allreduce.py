@@ -8,6 +8,8 @@ to the members that stand in for it.
 from bisect import bisect_left
 from dataclasses import dataclass, field
 
+from msgspec import Struct
+
 from headrace.core.columns import checksum
 from headrace.core.layout import Routes
 from headrace.core.messages import Assignment, Message, Slice, WantSlices, Withdrawn
@@ -41,16 +43,14 @@ class Assigned:
     returning: tuple[int, ...] = ()  # see Assignment
 
 
-@dataclass(slots=True)
-class Received:
+class Received(Struct):
     peer: int
     message: Message
     buffer: Buffer = None
     in_place: bool = False  # a slice of the mean that was read straight into its attempt's result
 
 
-@dataclass(slots=True)
-class Summed:
+class Summed(Struct):
     job: Sum
     buffer: Buffer
     check: int
@@ -100,11 +100,16 @@ class AllReduce:
 
     def step(self, event: Event, now: float) -> Effects:
         effects: Effects = []
+        if type(event) is Received and type(event.message) is Slice:  # a pattern takes several times as long
+            self._on_slice(event.message, event.buffer, event.in_place, now, effects)
+        elif type(event) is Summed:
+            self._on_summed(event.job, event.buffer, event.check, now, effects)
+        else:
+            self._on_rarer_event(event, now, effects)
+        return effects
+
+    def _on_rarer_event(self, event: Event, now: float, effects: Effects) -> None:
         match event:
-            case Received(_, Slice() as header, buffer, in_place):
-                self._on_slice(header, buffer, in_place, now, effects)
-            case Summed(job, buffer, check):
-                self._on_summed(job, buffer, check, now, effects)
             case Stream(partial, slots, samples, written):
                 if (own := self._own.get(partial)) is None:
                     own = self._own[partial] = _Own(slots, samples, written, list(self._owners))
@@ -127,7 +132,6 @@ class AllReduce:
                 # The links of a stager that was suspected for long are broken just as it asks for the mean.
                 effects += self._ask(peer)  # I11: a request for slices that a link lost is made again
                 effects += self._answer(peer)  # I11: and so is the answer to one
-        return effects
 
     def holding(self) -> tuple[int, int, int]:
         """The planned attempt, and the digests of its result and of our share, as far as we have them."""
@@ -228,7 +232,7 @@ class AllReduce:
             return []
         means = self._attempts[wanted.attempt].means
         lacking = sorted(means.keys() - set(wanted.held))
-        return [Send(peer, *means[lo]) for lo in lacking if _donor_of(lo, wanted.parts) == wanted.part]
+        return [means[lo].to(peer) for lo in lacking if _donor_of(lo, wanted.parts) == wanted.part]
 
     def _idle_s(self, now: float) -> float:
         attempt = self._attempts.get(self._decision.attempt) if self._decision else None
@@ -262,7 +266,7 @@ class AllReduce:
         if owner == self._me:
             self._take_input(held, effects)
         elif owner and (lo, hi, owner) not in own.sent:
-            own.sent[lo, hi, owner] = send = Send(owner, *held)
+            own.sent[lo, hi, owner] = send = held.to(owner)
             effects.append(send)
 
     # Slices that arrive, and sums that finish.
@@ -276,7 +280,8 @@ class AllReduce:
             before = attempt.digest, attempt.share
             if not attempt.receive(header, buffer, in_place, effects):
                 return
-            self._tell_news(attempt, *before, effects)
+            if before != (attempt.digest, attempt.share):
+                self._tell_news(attempt, *before, effects)
         self.received += 1
         if attempt and attempt.base == header.base:
             attempt.progress_at = now

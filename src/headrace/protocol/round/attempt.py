@@ -17,7 +17,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import xor
-from typing import NamedTuple
+from typing import TypeVar
+
+from msgspec import Struct
 
 from headrace.core.columns import checksum
 from headrace.core.layout import Routes, SlicePart
@@ -27,14 +29,18 @@ from headrace.protocol.effects import AllReduceEffect, Buffer, MeanStored, Send,
 PARTIAL, ROW_SUM, MEAN, PART_OF_MEAN = range(4)  # the stages
 AWAITS_PARTIALS, AWAITS_ROW_SUMS, AWAITS_ROOT, AWAITS_OWNER = range(4)
 
+Key = TypeVar("Key")
 _MARK = struct.Struct("<QQ")
 
 
-class HeldSlice(NamedTuple):
+class HeldSlice(Struct):
     """A slice, with the message that carries it."""
 
     header: Slice
     buffer: Buffer
+
+    def to(self, peer: int, after_others: bool = False) -> Send:
+        return Send(peer, self.header, self.buffer, after_others)
 
 
 Inputs = dict[tuple[int, int, int], HeldSlice]  # by partial sum and bounds
@@ -53,9 +59,11 @@ class _Duty:
     parts: dict[int, list[SlicePart]]  # of each of those
     homes: dict[int, tuple[int, SlicePart]]  # by each part's first element: its slice's, and the part
     other_groups: list[int]  # whose sums a root needs
-    unsummed: set[int]  # the slices that lack an input from the row
     unspread: int
-    rooted: set[int] = field(default_factory=set)  # the parts, of which it is the root, that lack a row's sum
+    # The keys of what a sum may still lack: of the row's inputs to each slice, and then of the other rows'
+    # sums of each part that has its root here. Both go by first element, until that sum is begun.
+    unsummed: dict[int, list[tuple[int, int, int]]]
+    rooted: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
 
     def inputs_to(self, lo: int) -> list[HeldSlice] | None:
         """All that the plan names in this row for that slice, or None if any is missing or was withdrawn."""
@@ -87,9 +95,7 @@ class Attempt:
         self._duty: _Duty | None = None
         self._row_sums: dict[tuple[int, int], HeldSlice] = {}  # by first element and group
         self._claimed: set[int] = set()  # slices of the mean that are stored, or on their way there
-        self._parts: dict[
-            int, HeldSlice | None
-        ] = {}  # of the mean, by first element; None while it is summed
+        self._parts: dict[int, HeldSlice | None] = {}  # of the mean, likewise; None while it is being summed
         self._missing = elements
         self._returning: list[int] = []  # row-mates that have no part in it, but are sent the mean
 
@@ -98,7 +104,8 @@ class Attempt:
         parts = {lo: routes.parts(piece) for lo, piece in owned.items()}
         homes = {part.lo: (lo, part) for lo in owned for part in parts[lo]}
         others = [other for other in plan.groups if other != group]
-        self._duty = _Duty(plan, routes, group, inputs, owned, parts, homes, others, set(owned), len(owned))
+        unsummed = {lo: [(partial, lo, parts[lo][-1].hi) for _, partial in plan.partials] for lo in owned}
+        self._duty = _Duty(plan, routes, group, inputs, owned, parts, homes, others, len(owned), unsummed)
         for lo in self.means:
             self._spread(lo, effects)
         for lo in reversed(owned):
@@ -112,13 +119,13 @@ class Attempt:
                 self._returning.append(peer)
                 for lo in self.means:
                     if self._duty and lo in self._duty.owned:
-                        self._send(Send(peer, *self.means[lo], after_others=True), effects)
+                        self._send(self.means[lo].to(peer, after_others=True), effects)
 
     def retire(self) -> None:
         """It is decided, so every root has finished, and only the mean is of any more use."""
         self._row_sums, self.sent = {}, [send for send in self.sent if is_of_the_mean(send.message)]
         if self._duty:
-            self._duty.inputs = {}
+            self._duty.inputs, self._duty.rooted = {}, {}
 
     def receive(self, header: Slice, buffer: Buffer, in_place: bool, effects: Effects) -> bool:
         """False for a slice that was sent again after a link broke, which is no progress."""
@@ -143,12 +150,14 @@ class Attempt:
     def advance(self, lo: int, effects: Effects) -> None:
         """Start the sum of a slice that this stager owns, if every input that the plan names is here."""
         duty = self._duty
-        if duty is None or lo not in duty.unsummed or (terms := duty.inputs_to(lo)) is None:
+        if duty is None or lo not in duty.unsummed or _lacks_any(duty.unsummed[lo], duty.inputs):
             return
-        duty.unsummed.remove(lo)
+        if (terms := duty.inputs_to(lo)) is None:
+            return
+        del duty.unsummed[lo]
         for part in duty.parts[lo]:
             if part.root == self._me:
-                duty.rooted.add(part.lo)
+                duty.rooted[part.lo] = [(part.lo, group) for group in duty.other_groups]
                 self._sum_for_all(part.lo, effects)
             elif terms:
                 effects.append(self._sum_of(ROW_SUM, part, terms))
@@ -156,14 +165,12 @@ class Attempt:
     def _sum_for_all(self, start: int, effects: Effects) -> None:
         """Start a root's sum of a part, if its own row's inputs and every other row's sum are here."""
         duty = self._duty
-        if duty is None or start not in duty.rooted:
-            return
-        if any((start, group) not in self._row_sums for group in duty.other_groups):
+        if duty is None or start not in duty.rooted or _lacks_any(duty.rooted[start], self._row_sums):
             return
         lo, part = duty.homes[start]
         if (terms := duty.inputs_to(lo)) is None:
             return
-        duty.rooted.remove(start)
+        del duty.rooted[start]
         row_sums = [self._row_sums.pop((start, group)) for group in duty.other_groups]
         if lo in self._claimed or any(row_sum.header.hi != part.hi for row_sum in row_sums):
             return
@@ -175,8 +182,8 @@ class Attempt:
             effects.append(self._sum_of(PART_OF_MEAN, part, terms + row_sums))
 
     def _sum_of(self, stage: int, part: SlicePart, terms: list[HeldSlice]) -> Sum:
-        samples = sum([header.samples for header, _ in terms])
-        buffers = [buffer[part.lo - header.lo : part.hi - header.lo] for header, buffer in terms]
+        samples = sum([term.header.samples for term in terms])
+        buffers = [term.buffer[part.lo - term.header.lo : part.hi - term.header.lo] for term in terms]
         divisor = 1 if stage == ROW_SUM else samples
         return Sum(stage, self.number, part.lo, part.hi, samples, buffers, divisor)
 
@@ -250,12 +257,12 @@ class Attempt:
         duty = self._duty
         if duty is None or lo not in duty.owned:
             return
-        header, buffer = mean = self.means[lo]
+        mean = self.means[lo]
         if [part.root for part in duty.parts[lo]] == [self._me]:
             self._send_down(duty, lo, mean, effects)
         for peer in (*duty.routes.present[duty.group], *self._returning):
             if peer != self._me:
-                self._send(Send(peer, header, buffer, after_others=True), effects)
+                self._send(mean.to(peer, after_others=True), effects)
         duty.unspread -= 1
         if not duty.unspread:
             self.share = self._digest_of(duty.owned)
@@ -264,7 +271,7 @@ class Attempt:
         """To the other owners of the slice that begins at `lo`."""
         for group in duty.routes.groups:
             if group != duty.group:
-                self._send(Send(duty.routes.owner(group, duty.owned[lo]), *mean), effects)
+                self._send(mean.to(duty.routes.owner(group, duty.owned[lo])), effects)
 
     def _send(self, send: Send, effects: Effects) -> None:
         self.sent.append(send)
@@ -272,6 +279,13 @@ class Attempt:
 
     def _digest_of(self, slices: Iterable[int]) -> int:
         return digest_of_slices((lo, self.means[lo].header.check) for lo in slices)
+
+
+def _lacks_any(awaited: list[Key], held: dict[Key, HeldSlice]) -> bool:
+    """Strikes off what has come, so that each arrival costs about one look, and not one for every input."""
+    while awaited and awaited[-1] in held:
+        awaited.pop()
+    return bool(awaited)
 
 
 def digest_of_slices(checks: Iterable[tuple[int, int]]) -> int:

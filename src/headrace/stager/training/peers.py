@@ -92,9 +92,10 @@ class GradientLinks(Receiver):
             stager: self._suspected_since.get(stager, view.clock()) for stager in suspected
         }
         stale = {stager for stager, since in self._suspected_since.items() if view.clock() - since > STALE_S}
+        uses_threads = view.uses_threads
         for link, peer in list(self._peers.items()):
             view.slices_from.look(link, peer)
-            if view.uses_threads:  # the link may be older than our knowledge of the model
+            if uses_threads:  # the link may be older than our knowledge of the model
                 link.use_threads()
             if (
                 link.backlog > limit
@@ -118,15 +119,18 @@ class GradientLinks(Receiver):
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        peer = self._peers[link]
+        peer, view = self._peers[link], self._view
         if isinstance(message, Slice):
-            self.transits.note_slice(peer, message.sent_at, self._view.version, self._view.host.now())
-            self._view.load.note("in", len(payload), self._view.version)
-        if isinstance(message, Hail):
-            self._view.slices_from.pass_over(link)
-        if isinstance(message, Slice | WantSlices | Withdrawn | Hail):
-            self._busy.add(peer)
-            return self._on_message(peer, message, payload)
+            self.transits.note_slice(peer, message.sent_at, view.version, view.host.now())
+            view.load.note("in", len(payload), view.version)
+        elif isinstance(message, Hail):
+            view.slices_from.pass_over(link)
+        elif not isinstance(message, WantSlices | Withdrawn):
+            return self._retire(link, peer)
+        self._busy.add(peer)
+        self._on_message(peer, message, payload)
+
+    def _retire(self, link: Link, peer: int) -> None:
         if self._current.get(peer) is link:
             link.send(Bye())
         link.finish()

@@ -40,7 +40,8 @@ from headrace.stager.view import View
 RESEND_S = 0.05
 WORKERS_FROM_BYTES = 2 << 20  # of terms: fewer are read in about the time that handing them over takes
 FAR_AHEAD = 1024  # versions, or terms
-# Their names in the trace.
+DTYPES = {name: np.dtype(name) for name in ("float32", "float64")}
+# The stages' names in the trace.
 STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)", "stage 3 (its parts)")
 
 
@@ -123,30 +124,35 @@ class Reducer:
         events = self._events
         events.append(event)
         if len(events) == 1:
+            now = self._view.clock()
             while events:
-                for effect in self.machine.step(events[0], self._view.clock()):
+                for effect in self.machine.step(events[0], now):
                     self._carry_out(effect)
                 events.popleft()
 
     def _carry_out(self, effect: AllReduceEffect) -> None:
+        """Each slice has one of the first three, and a pattern takes several times as long to match."""
+        if type(effect) is Send:
+            (self._put_off if effect.after_others else self._send)(effect)
+        elif type(effect) is Sum:
+            self._start(effect, _sum)
+        elif type(effect) is MeanStored:
+            self._note_stored(effect)
+        else:
+            self._carry_out_rarer(effect)
+
+    def _note_stored(self, mean: MeanStored) -> None:
+        result = self._results[mean.attempt]
+        result.stored.append((mean.lo, mean.hi))
+        result.filled += mean.hi - mean.lo
+        self._on_mean()
+        if result.filled == len(result.vector):
+            self._on_whole(result)  # I9: trainers know where a mean lies before the leader counts it
+
+    def _carry_out_rarer(self, effect: AllReduceEffect) -> None:
         match effect:
-            case Send(after_others=False):
-                self._send(effect)
-            case Send():
-                if not self._unhurried:
-                    self._view.host.after(0, self._send_unhurried)
-                self._unhurried.append(effect)
-            case Sum():
-                self._start(effect, _sum)
             case Store(job):
                 self._start(job, _store)
-            case MeanStored(attempt, lo, hi):
-                result = self._results[attempt]
-                result.stored.append((lo, hi))
-                result.filled += hi - lo
-                self._on_mean()
-                if result.filled == len(result.vector):
-                    self._on_whole(result)  # I9: trainers know where a mean lies before the leader counts it
             case OpenResult(attempt, base):
                 self._tokens += 1
                 vector = self._view.memory.slot(self._model.nbytes).view(self._model.dtype)
@@ -174,7 +180,7 @@ class Reducer:
                     recorder.mark(f"holds its {name}", base=result.base)
 
     def _trace_slice(self, message: Message, how: str) -> None:
-        if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage < len(STAGES):
+        if isinstance(message, Slice) and 0 <= message.stage < len(STAGES):
             self._view.recorder.stretch(f"{STAGES[message.stage]} {how}", message.base)
 
     @property
@@ -196,7 +202,7 @@ class Reducer:
         if view.recorder.on:  # with the wait for a thread
             name = f"sum for stage {min(job.stage, MEAN)}" if plan is _sum else "copy of the mean"
             (span := ExitStack()).enter_context(view.recorder.span(name))
-        if view.uses_threads and len(job.terms) * out.nbytes >= WORKERS_FROM_BYTES:
+        if len(job.terms) * out.nbytes >= WORKERS_FROM_BYTES and view.uses_threads:
             view.host.in_thread(work, partial(self._on_summed, result, job, out, span))
         else:
             self._on_summed(result, job, out, span, work())
@@ -214,8 +220,14 @@ class Reducer:
 
     def _send(self, send: Send) -> None:
         if send.peer not in self._broken:
-            self._trace_slice(send.message, "queued")
+            if self._view.recorder.on:
+                self._trace_slice(send.message, "queued")
             self.links.send(send.peer, send.message, send.payload)
+
+    def _put_off(self, send: Send) -> None:
+        if not self._unhurried:
+            self._view.host.after(0, self._send_unhurried)
+        self._unhurried.append(send)
 
     def _send_unhurried(self) -> None:
         unhurried, self._unhurried = self._unhurried, []
@@ -244,7 +256,7 @@ class Reducer:
         term = assignment.term if assignment else 0
         if message.base > self.machine.base + FAR_AHEAD or message.attempt >> ATTEMPT_BITS > term + FAR_AHEAD:
             return False  # it would displace the slices of real rounds, and never be out of date itself
-        return nbytes * model.elements == (message.hi - message.lo) * model.nbytes
+        return nbytes == (message.hi - message.lo) * DTYPES[model.dtype].itemsize
 
     def _place(self, link: Link, message: Slice, nbytes: int) -> Bytes:
         """May run on the link's own thread. A slice of the mean goes straight into the result, if it can.
@@ -262,18 +274,22 @@ class Reducer:
         return self._view.memory.scratch(nbytes)
 
     def _on_message(self, peer: int, message: Message, payload: Bytes) -> None:
-        if isinstance(message, Hail):
-            if message.is_answer:
-                self._hails.hear(peer, message.attempt)
-            else:
-                self._send(Send(peer, Hail(message.attempt, is_answer=True)))
-        elif not isinstance(message, Slice):
+        if isinstance(message, Slice):
+            self._on_slice(peer, message, payload)
+        elif not isinstance(message, Hail):
             self.step(Received(peer, message))
-        elif self._fits(message, len(payload)):
-            self._trace_slice(message, "received")
+        elif message.is_answer:
+            self._hails.hear(peer, message.attempt)
+        else:
+            self._send(Send(peer, Hail(message.attempt, is_answer=True)))
+
+    def _on_slice(self, peer: int, message: Slice, payload: Bytes) -> None:
+        if self._fits(message, len(payload)):
+            if self._view.recorder.on:
+                self._trace_slice(message, "received")
             result = self._results.get(message.attempt)
             in_place = result is not None and result.placed.get(message.lo, (None, None))[1] is payload
-            self.step(Received(peer, message, payload.view(self._model.dtype), in_place))
+            self.step(Received(peer, message, payload.view(DTYPES[self._model.dtype]), in_place))
 
 
 def _sum(job: Sum, out: Vector, model: ModelSpec) -> Callable[[], int]:
