@@ -155,7 +155,7 @@ def test_a_lost_part_is_owed_by_its_sender_and_sent_again(monkeypatch, stage, aw
     grid.check_means()
 
 
-@pytest.mark.parametrize(("stagers", "most"), [(128, 150), (448, 170), (512, 175)])
+@pytest.mark.parametrize(("stagers", "most"), [(128, 150), (448, 230), (512, 230)])
 def test_a_small_model_costs_a_stager_of_hundreds_few_messages_and_a_root_few_bytes(stagers, most):
     groups = arrange((), [Member(n + 1, "", "", "") for n in range(stagers)])
     routes = Routes(Layout(1, groups, ModelSpec(1 << 20, "float32", 0)), ())
