@@ -42,7 +42,7 @@ def signatures(origins: Indices, sizes: Indices) -> Array:
     """Of many boxes within a tile. Both have a row for each axis."""
     products = np.ones(origins.shape[1], np.uint64)
     for axis, (at, stop) in enumerate(zip(origins, origins + sizes, strict=True)):
-        if (last := int(stop.max())) < MOST_TABLED:
+        if (last := int(stop.max(initial=0))) < MOST_TABLED:
             weights = _weights(axis, 1 << last.bit_length())
             products *= weights.take(stop) - weights.take(at)
         else:  # such tiles are few

@@ -5,14 +5,15 @@ another, each for a stretch of its priorities. Those are spread over all of its 
 """
 
 import math
-from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from collections import defaultdict
+from itertools import accumulate, compress, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from headrace.core.bounds import LEAST_CHANCE
-from headrace.core.census import signature, signatures, step_of_kind
-from headrace.core.columns import Bytes, Indices, as_raw
+from headrace.core.census import signatures, step_of_kind
+from headrace.core.columns import Array, Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box, LentBox
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut
@@ -26,13 +27,30 @@ from headrace.feeder.particles import (
     ParticleSource,
     no_rows,
 )
-from headrace.feeder.pieces import TilePiece, parts_of, shape_of, touching
+from headrace.feeder.pieces import TileParts, TilePiece, boxes_at_once, form_of, parts_of, touching
 from headrace.feeder.windows import WholeCopy
 
 FIRST_PAUSE_S = 0.01
 BOOKKEEPING_BYTES = 16 << 20  # of one assembly, which bounds its requests and the time to lay it out as well
 WORDS_A_PART = 5  # with its tile's missing cells and signature. It has three more an axis.
 COPIES = 2  # of a part: its box's and the joiner's. One step's have as many again while they are sorted.
+
+
+class BorrowedBox(NamedTuple):
+    """All that a lender's box has of some tiles."""
+
+    lent: LentBox
+    patches: list[TilePatch]
+    particles: list[tuple[int, ParticleSource]]  # each with its species
+
+
+class _Overlay(NamedTuple):
+    """Some of the node's own boxes, held against some tiles."""
+
+    parts: TileParts
+    counts: list[int]  # of those, by box
+    cells: Indices  # these two are by part
+    signatures: Array
 
 
 class PutAssembly:
@@ -55,6 +73,7 @@ class PutAssembly:
         self._seen_puts = -1  # of its steps, on this node
         self._have: set[tuple[int, Box]] = set()  # with their steps
         self._boxes: dict[int, list[LocalBox]] = {step: [] for step in self.steps}
+        self._parts: dict[int, list[TileParts]] = {step: [] for step in self.steps}  # of those
         self._patches: dict[int, list[TilePatch]] = {step: [] for step in self.steps}
         self._scalars: dict[int, tuple[bytes, int]] = {}  # by step, with the first rank that gave them
         self._particles: list[tuple[int, Box, int, ParticleSource]] = []  # with step, box and species
@@ -80,11 +99,11 @@ class PutAssembly:
         return 8 * self._cut.axes * tiles + part_bytes * (parts + parts // len(self.steps))
 
     def begin(self, corners: Indices) -> None:
-        padded, self.corners = self._cut.padded_tile, corners
-        for step in self.steps:
-            self._missing[step] = np.full(len(corners), math.prod(padded))
-            self._signatures[step] = np.full(len(corners), signature((0,) * len(padded), padded), np.uint64)
-        self._missing_cells = len(self.steps) * len(corners) * math.prod(padded)
+        self.corners, shape = corners, (len(self.steps), len(corners))
+        tile = form_of(self.first.recipe, (0,) * self._cut.axes, self._cut.padded_tile)
+        self._missing = dict(zip(self.steps, np.full(shape, tile.cells), strict=True))
+        self._signatures = dict(zip(self.steps, np.full(shape, tile.signature, np.uint64), strict=True))
+        self._missing_cells = math.prod(shape) * tile.cells
 
     @property
     def is_covered(self) -> bool:
@@ -95,7 +114,7 @@ class PutAssembly:
         """For the cells that it still lacks, for joining one sample, and for keeping track of its tiles."""
         cells = max(0, self._missing_cells) + len(self.steps) * math.prod(self._cut.padded_tile)
         cells_bytes = cells * self.first.recipe.cell_bytes // self._cut.cube_cells
-        parts = sum(len(box.parts.rows) for boxes in self._boxes.values() for box in boxes)
+        parts = sum(len(each.rows) for parts in self._parts.values() for each in parts)
         tiles = len(self.corners)
         return cells_bytes + self._bookkeeping_bytes(tiles, max(parts, tiles * len(self.steps)))
 
@@ -104,42 +123,61 @@ class PutAssembly:
         if self._seen_puts == (puts := self.loans.puts_in(self.steps)):
             return False
         self._seen_puts, had = puts, len(self._have)
+        found: dict[bytes, _Overlay] = {}  # the latest, since steps mostly have the same boxes
         for step in self.steps:
-            rows = np.flatnonzero(self._missing[step])
-            boxes = self.loans.boxes_of(step)
-            for box in self._own_first(boxes[self.near(boxes, rows)]) if len(rows) else ():
-                if (step, box) not in self._have and len(rows) and not self.refusal:
-                    self._take_box(step, box, rows)
-                    rows = np.flatnonzero(self._missing[step])
-            if not self.refusal and self._missing[step].any():
+            rows, boxes = self._missing[step].nonzero()[0], self.loans.boxes_of(step)
+            left = self._own_first(step, boxes[self.near(boxes, rows)]) if len(rows) else []
+            while left and len(rows) and not self.refusal:
+                some, left = left[: (count := boxes_at_once(len(rows)))], left[count:]
+                if (key := (table := np.array(some)).tobytes() + rows.tobytes()) not in found:
+                    found = {key: self._overlay(table, rows)}
+                self._take_boxes(step, some, found[key])
+                rows = self._missing[step].nonzero()[0]
+            if len(rows) and not self.refusal:
                 self.refusal = self.loans.lack(step)
         return len(self._have) > had
 
-    def _own_first(self, boxes: Indices) -> list[Box]:
-        """It has most tiles whole, and the others are then held only against the rest."""
-        return sorted(map(tuple, boxes.tolist()), key=self.box.__ne__)
+    def _own_first(self, step: int, boxes: Indices) -> list[Box]:
+        """Those that are new. Its own has most tiles whole, and the others are then held against the rest."""
+        new = (box for box in map(tuple, boxes.tolist()) if (step, box) not in self._have)
+        return sorted(new, key=self.box.__ne__)
 
-    def _take_box(self, step: int, box: Box, rows: Indices) -> None:
-        parts = parts_of(self.first.recipe, box, self.corners.take(rows, 0))
-        if not ((loan := self.loans.find(step, box)) and len(parts.rows)):
+    def _overlay(self, boxes: Indices, rows: Indices) -> _Overlay:
+        parts = parts_of(self.first.recipe, boxes, self.corners.take(rows, 0))
+        return _Overlay(
+            parts._replace(rows=rows.take(parts.rows)),
+            np.bincount(parts.boxes, minlength=len(boxes)).tolist(),
+            parts.extent.prod(0),
+            signatures(parts.at, parts.extent),
+        )
+
+    def _take_boxes(self, step: int, boxes: list[Box], overlay: _Overlay) -> None:
+        numbers, parts = [], overlay.parts
+        for box, count in zip(boxes, overlay.counts, strict=True):
+            numbers.append(len(self._boxes[step]))
+            if count:
+                self._take_box(step, box)
+            if self.refusal:
+                return
             self._have.add((step, box))
-        elif isinstance(loan.arrays, Reason):
-            self.refusal = loan.arrays
-        elif loan.copy:
-            self.first.add_target(loan.copy)
-            self._have.add((step, box))
-            self._note_box(
-                LentBox(step, box, b"".join(s.tobytes() for s in loan.arrays.scalars), loan.cover, [])
-            )
-            parts = parts._replace(rows=rows.take(parts.rows))
-            self._boxes[step].append(LocalBox(loan.copy.recipe, loan.arrays, parts))
-            self._particles += [(step, box, n, LocalRows(bins)) for n, bins in enumerate(loan.arrays.species)]
-            np.subtract.at(self._missing[step], parts.rows, cells := parts.extent.prod(0))
-            np.subtract.at(self._signatures[step], parts.rows, signatures(parts.at, parts.extent))
-            self._count(step, int(cells.sum()))
+        if len(parts.rows):
+            self._parts[step].append(parts._replace(boxes=np.array(numbers).take(parts.boxes)))
+            self._count(step, parts.rows, overlay.cells, overlay.signatures)
+
+    def _take_box(self, step: int, box: Box) -> None:
+        loan = self.loans.find(step, box)
+        assert loan is not None
+        if isinstance(arrays := loan.arrays, Reason):
+            self.refusal = arrays
+            return
+        assert loan.copy is not None
+        self.first.add_target(loan.copy)
+        self._note_box(LentBox(step, box, b"".join(arrays.scalars), loan.cover, []))
+        self._boxes[step].append(LocalBox(loan.copy.recipe, arrays))
+        self._particles += [(step, box, n, LocalRows(bins)) for n, bins in enumerate(arrays.species)]
 
     def unfinished_rows(self) -> Indices:
-        return np.flatnonzero(np.any(list(self._missing.values()), axis=0))
+        return np.array(list(self._missing.values())).any(0).nonzero()[0]
 
     def near(self, boxes: Indices, rows: Indices) -> Indices:
         """The numbers of those boxes that may have cells of these tiles."""
@@ -150,35 +188,29 @@ class PutAssembly:
 
     def to_ask(self, boxes: list[Box], rows: Indices) -> tuple[list[tuple[int, Box]], Indices]:
         """Of boxes that are `near` these tiles: those still needed, by step, and the tiles they touch."""
-        wanted, is_touched = [], np.zeros(len(rows), bool) if len(rows) > 1 else None
-        for box in boxes:
-            steps = [step for step in self.steps if (step, box) not in self._have]
-            if steps and is_touched is not None:
-                its = touching(
-                    self._cut,
-                    np.array(box),
-                    self.corners.take(rows, 0) - self._cut.halo,
-                    self._cut.padded_tile,
-                )
-                is_touched |= its
-                steps = steps if its.any() else []
-            wanted += [(step, box) for step in steps]
-        return wanted, rows if is_touched is None else rows[is_touched]
+        wanted, is_touched = [], np.zeros(len(rows), bool)
+        firsts, count = self.corners.take(rows, 0) - self._cut.halo, boxes_at_once(len(rows))
+        boxes = [box for box in boxes if any((step, box) not in self._have for step in self.steps)]
+        for some in (boxes[at : at + count] for at in range(0, len(boxes), count)):
+            if len(rows) > 1:
+                pairs = touching(self._cut, np.array(some)[:, None], firsts, self._cut.padded_tile)
+                is_touched |= pairs.any(0)
+                some = list(compress(some, pairs.any(1).tolist()))
+            wanted += [(step, box) for box in some for step in self.steps if (step, box) not in self._have]
+        return wanted, rows[is_touched] if len(rows) > 1 else rows
 
     def unpack(self, lent: LentBox, rows: Indices, payload: Bytes, at: int) -> tuple[list[TilePatch], int]:
         """With where the next box begins. Raises ValueError if it is no answer to what was asked."""
-        cut, patches = self._cut, []
+        patches = []
         if lent.step not in self._patches or len(lent.box) != len(self.box):
             raise ValueError("it was not asked for")
-        for packed, where, extent in ((piece.rows, piece.at, piece.extent) for piece in lent.pieces):
-            if any(a + n > most for a, n, most in zip(where, extent, cut.padded_tile, strict=True)):
-                raise ValueError("a piece leaves its tile")
-            patch = TilePatch(TilePiece(rows.take(np.frombuffer(packed, "<i8")), where, extent))
-            for field in self.first.recipe.fields:
-                shape = len(patch.piece.rows), *shape_of(cut, field, extent)
-                patch.sent.append(as_raw(np.ndarray(shape, field.dtype, payload, at)))
-                at += patch.sent[-1].nbytes
-            patches.append(patch)
+        for piece in lent.pieces:
+            form, sent = form_of(self.first.recipe, piece.at, piece.extent), []
+            tiles = rows.take(np.frombuffer(piece.rows, "<i8"))
+            for shape, dtype, _ in form.fields:
+                sent.append(cells := np.ndarray((len(tiles), *shape), dtype, payload, at))
+                at += cells.nbytes
+            patches.append(TilePatch(TilePiece(tiles, piece.at, piece.extent), form, sent))
         return patches, at
 
     def unpack_particles(
@@ -203,25 +235,23 @@ class PutAssembly:
         nbytes, self._particle_bytes = self._particle_bytes, 0
         return nbytes
 
-    def add(
-        self, lent: LentBox, patches: list[TilePatch], particles: Sequence[tuple[int, ParticleSource]] = ()
-    ) -> bool:
-        """All of one box's pieces. Returns whether it is new."""
-        if (lent.step, lent.box) in self._have or self.refusal:
-            return False
-        self._have.add((step := lent.step, lent.box))
-        if not patches:
-            return True
-        self._note_box(lent)
-        self._patches[step] += patches
-        self._particles += [(step, lent.box, *each) for each in particles]
-        cells = 0
-        for rows, at, extent in (patch.piece for patch in patches):
-            self._missing[step][rows] -= math.prod(extent)
-            self._signatures[step][rows] -= np.uint64(signature(at, extent))
-            cells += len(rows) * math.prod(extent)
-        self._count(step, cells)
-        return True
+    def add(self, boxes: list[BorrowedBox]) -> bool:
+        """Returns whether any is new."""
+        had, by_step = len(self._have), defaultdict[int, list[TilePatch]](list)
+        for lent, patches, particles in boxes:
+            if (name := (lent.step, lent.box)) not in self._have and not self.refusal:
+                self._have.add(name)
+                if patches:
+                    self._note_box(lent)
+                    by_step[lent.step] += patches
+                    self._particles += [(*name, *each) for each in particles]
+        for step, patches in by_step.items():
+            self._patches[step] += patches
+            rows, counts = [each.piece.rows for each in patches], [len(each.piece.rows) for each in patches]
+            cells = np.array([each.form.cells for each in patches]).repeat(counts)
+            signed = np.array([each.form.signature for each in patches], np.uint64).repeat(counts)
+            self._count(step, np.concatenate(rows), cells, signed)
+        return len(self._have) > had
 
     def _note_box(self, lent: LentBox) -> None:
         step, rank = lent.step, lent.box[0]
@@ -230,8 +260,11 @@ class PutAssembly:
         if step == self.steps[0]:
             self._cover = min(self._cover, lent.cover)
 
-    def _count(self, step: int, cells: int) -> None:
-        self._missing_cells -= cells
+    def _count(self, step: int, rows: Indices, cells: Indices, signed: Array) -> None:
+        """Parts have come: their tiles, cells and signatures."""
+        np.subtract.at(self._missing[step], rows, cells)
+        np.subtract.at(self._signatures[step], rows, signed)
+        self._missing_cells -= int(cells.sum())
         is_misfit = self.is_covered and any(each.any() for each in self._signatures.values())
         if is_misfit or self._missing[step].min() < 0:
             self.refusal = Reason.BOXES_DIFFER  # the census says where
@@ -253,7 +286,7 @@ class PutAssembly:
             return
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
         recipe, scalars = self.first.recipe, [self._scalars[step][0] for step in self.steps]
-        states = [JoinedState(recipe, self._boxes[step], self._patches[step]) for step in self.steps]
+        states = [JoinedState(recipe, self._boxes[step], self._parts[step], self._patches[step]) for step in self.steps]
         mesh = TileJoiner(recipe, self.held.priorities.start, self.corners, states, scalars)
         self.held.cut_with(self._with_particles(mesh) if recipe.particles else mesh)
 
@@ -272,4 +305,4 @@ class PutAssembly:
 
     def forget_pieces(self) -> None:
         self._boxes, self._patches, self._missing, self._signatures, self._have = {}, {}, {}, {}, set()
-        self._particles, self.corners = [], self.corners[:0].copy()
+        self._parts, self._particles, self.corners = {}, [], self.corners[:0].copy()

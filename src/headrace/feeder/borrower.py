@@ -13,7 +13,7 @@ from headrace.core.columns import Bytes, Indices
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPieces
 from headrace.core.messages.pieces import Box
-from headrace.feeder.assembly import PutAssembly
+from headrace.feeder.assembly import BorrowedBox, PutAssembly
 from headrace.feeder.joiner import TilePatch
 from headrace.feeder.particles import ParticleSource
 
@@ -128,7 +128,7 @@ class Borrower(Receiver):
         self.dial()
 
     def _take(self, call: _LenderCall, message: LentPieces, payload: Bytes) -> None:
-        request, at = call.requests[0], 0
+        request, at, whole = call.requests[0], 0, []
         if (assembly := request.assembly).is_over:
             return
         assembly.refusal = assembly.refusal or message.refusal
@@ -138,12 +138,10 @@ class Borrower(Receiver):
             call.patches += patches
             call.particles += particles
             if lent.is_last:
-                (patches, call.patches), (particles, call.particles) = (
-                    (call.patches, []),
-                    (call.particles, []),
-                )
-                if assembly.add(lent, patches, particles):
-                    assembly.heard_at = call.heard_at
+                whole.append(BorrowedBox(lent, call.patches, call.particles))
+                call.patches, call.particles = [], []
+        if assembly.add(whole):
+            assembly.heard_at = call.heard_at
 
     def _next_want(self, call: _LenderCall) -> WantPieces | None:
         while call.requests:

@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from headrace.core.columns import Array, Bytes, Indices, as_raw
+from headrace.core.columns import Array, Bytes, Indices
 from headrace.core.native.tiles import TileReader, can_paste, paste
 from headrace.feeder.cutter import Arrays
-from headrace.feeder.pieces import TileParts, TilePiece, box_readers, pieces_of, read_piece, shape_of
+from headrace.feeder.pieces import PieceForm, TileParts, TilePiece, box_readers, form_of, pieces_of, read_piece
 from headrace.feeder.slabs import SLAB_BYTES, interleave, resident
 from headrace.ring.declaration import Recipe
 
@@ -23,11 +23,10 @@ PASTES_AT_ONCE = 256
 
 
 class LocalBox(NamedTuple):
-    """A box on this node, and what it has of a put's tiles."""
+    """A box on this node."""
 
     recipe: Recipe  # its own, whose ghosts may differ
     arrays: Arrays
-    parts: TileParts
 
 
 @dataclass(slots=True)
@@ -35,16 +34,16 @@ class TilePatch:
     """A piece, and where its cells are: in arrays that a lender sent, or in a box on this node."""
 
     piece: TilePiece
+    form: PieceForm
     sent: list[Array] = field(default_factory=list)  # by field
     local: tuple[LocalBox, Indices] | None = None  # with its parts' corners
     readers: tuple[object, list[TileReader]] = (None, [])  # after the box's fields: see `Arrays.move_to`
-    places: list[tuple[slice, ...]] = field(default_factory=list)  # by field: where it goes in a tile
 
     def take(self, first: int, stop: int) -> list[Array]:
         """A range of the piece's rows."""
         if self.local is None:
             return [cells[first:stop] for cells in self.sent]
-        (recipe, arrays, _), corners = self.local
+        (recipe, arrays), corners = self.local
         if self.readers[0] is not arrays.fields:
             self.readers = arrays.fields, box_readers(recipe, arrays, self.piece.extent)
         return read_piece(recipe, self.readers[1], corners[first:stop])
@@ -53,15 +52,12 @@ class TilePatch:
 class PastedBoxes:
     """The parts of some boxes on this node, in the order of the tiles."""
 
-    def __init__(self, recipe: Recipe, boxes: list[LocalBox]) -> None:
-        self._boxes = [(box.recipe, box.arrays) for box in boxes]
-        rows, at, extent, corners = map(np.hstack, zip(*(box.parts for box in boxes), strict=True))
-        numbers = np.arange(len(boxes)).repeat([len(box.parts.rows) for box in boxes])
-        order = rows.argsort(kind="stable")
-        self._rows, self._parts = (
-            rows[order],
-            np.vstack([rows, numbers, at, extent, corners]).T.take(order, 0),
-        )
+    def __init__(self, recipe: Recipe, boxes: list[LocalBox], parts: list[TileParts]) -> None:
+        self._boxes = boxes
+        tables = [np.concatenate([each.rows[None], each.boxes[None], *each[2:]]) for each in parts]
+        table = np.concatenate(tables, 1) if len(tables) > 1 else tables[0]
+        order = np.lexsort(table[1::-1])
+        self._rows, self._parts = table[0].take(order), table.T.take(order, 0)
         self._is_large = math.prod(recipe.cut.padded_tile) * recipe.cell_bytes > SLAB_BYTES
         self._fields: list[object] = [None] * len(boxes)  # that the sources are of: see `Arrays.move_to`
         self._sources: list[list[Any]] = [[None] * len(boxes) for _ in recipe.fields]
@@ -71,7 +67,7 @@ class PastedBoxes:
         for first in range(start, stop) if self._is_large else (start,):
             parts = self._parts[first : first + 1 if self._is_large else stop]
             for number in parts[:, 1].tolist() if len(parts) < len(self._boxes) else range(len(self._boxes)):
-                if self._boxes[number][1].fields is not self._fields[number]:
+                if self._boxes[number].arrays.fields is not self._fields[number]:
                     self._find_sources(number)
             for sources, into in zip(self._sources, tiles, strict=True):
                 paste(sources, parts, into, lo)
@@ -90,29 +86,29 @@ class PastedBoxes:
 class JoinedState:
     """One step of a put's tiles."""
 
-    def __init__(self, recipe: Recipe, boxes: list[LocalBox], patches: list[TilePatch]) -> None:
+    def __init__(
+        self, recipe: Recipe, boxes: list[LocalBox], parts: list[TileParts], patches: list[TilePatch]
+    ) -> None:
+        """`parts` are those of the `boxes`."""
         self._recipe, cut = recipe, recipe.cut
-        self._forms = [
-            (shape_of(cut, each, cut.padded_tile), as_raw(np.empty(0, each.dtype)).dtype)
-            for each in recipe.fields
-        ]
-        self._pasted = PastedBoxes(recipe, boxes) if boxes and cut.coarsen == 1 and can_paste() else None
+        self._forms = form_of(recipe, (0,) * cut.axes, cut.padded_tile).fields
+        self._pasted = PastedBoxes(recipe, boxes, parts) if boxes and cut.coarsen == 1 and can_paste() else None
         self._patches = patches = patches + [
-            TilePatch(piece, local=(box, corners))
-            for box in (() if self._pasted else boxes)
-            for piece, corners in pieces_of(box.recipe, box.parts)
+            TilePatch(piece, form_of(recipe, piece.at, piece.extent), local=(boxes[number], corners))
+            for each in (() if self._pasted else parts)
+            for number, piece, corners in pieces_of(recipe, each)
         ]
-        # Each row of each patch, in the order of the tiles, so that a block looks only at its own.
-        rows = np.concatenate([np.empty(0, np.int64), *(patch.piece.rows for patch in patches)])
-        counts, order = np.array([len(patch.piece.rows) for patch in patches], int), rows.argsort()
-        self._rows = rows[order]
-        self._numbers = np.repeat(np.arange(len(patches)), counts)[order]
-        self._within = order - (counts.cumsum() - counts)[self._numbers]
+        if patches:  # each row of each, in the order of the tiles, so that a block looks only at its own
+            rows = np.concatenate([patch.piece.rows for patch in patches])
+            counts, order = np.array([len(patch.piece.rows) for patch in patches]), rows.argsort()
+            self._rows = rows[order]
+            self._numbers = np.arange(len(patches)).repeat(counts)[order]
+            self._within = order - (counts.cumsum() - counts)[self._numbers]
 
     def cut(self, lo: int, hi: int) -> Generator[None, None, list[Array]]:
         """For each field, these tiles."""
         tiles = []
-        for of_one, dtype in self._forms:
+        for of_one, dtype, _ in self._forms:
             shape = hi - lo, *of_one
             is_large = math.prod(shape) * dtype.itemsize > SLAB_BYTES
             tiles.append((yield from resident(shape, dtype)) if is_large else np.empty(shape, dtype))
@@ -123,25 +119,19 @@ class JoinedState:
         return tiles
 
     def _patch(self, lo: int, hi: int, tiles: list[Array]) -> Generator[None, None, None]:
-        cut, work_bytes = self._recipe.cut, 0
+        cube_cells, work_bytes = self._recipe.cut.cube_cells, 0
         start, stop = self._rows.searchsorted((lo, hi)).tolist()
         numbers, within = self._numbers[start:stop].tolist(), self._within[start:stop].tolist()
         firsts = dict(zip(numbers[::-1], within[::-1], strict=True))
         for number, last in dict(zip(numbers, within, strict=True)).items():
             patch, first = self._patches[number], firsts[number]
             rows: Any = patch.piece.rows[slice(first, last + 1) if last > first else first] - lo
-            patch.places = patch.places or self._places(patch.piece)
-            for into, place, cells in zip(tiles, patch.places, patch.take(first, last + 1), strict=True):
-                into[(rows, *place)] = cells
-                work_bytes += cells.nbytes * cut.coarsen**cut.axes + SLAB_BYTES // PASTES_AT_ONCE
+            for into, form, cells in zip(tiles, patch.form.fields, patch.take(first, last + 1), strict=True):
+                into[(rows, *form.place)] = cells
+                work_bytes += cells.nbytes * cube_cells + SLAB_BYTES // PASTES_AT_ONCE
             if work_bytes > SLAB_BYTES:
                 work_bytes = 0
                 yield
-
-    def _places(self, piece: TilePiece) -> list[tuple[slice, ...]]:
-        cut, unit = self._recipe.cut, self._recipe.cut.coarsen
-        cells = [slice(at // unit, (at + n) // unit) for at, n in zip(piece.at, piece.extent, strict=True)]
-        return [cut.as_put((*cells, *(slice(None) for _ in each.shape))) for each in self._recipe.fields]
 
 
 class TileJoiner:

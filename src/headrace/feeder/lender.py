@@ -4,6 +4,7 @@ An answer comes in pages, and each is cut only when it is asked for. So a lender
 of its few links, and nothing in a ring waits for a borrower that has paused.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -14,11 +15,11 @@ from headrace.core.census import unpack_rows
 from headrace.core.columns import Bytes, Indices, checksum
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import LentPieces, Message, WantMorePieces, WantPieces
-from headrace.core.messages.pieces import BoxHistory, LentBox, LentParticles, LentPiece
+from headrace.core.messages.pieces import Box, BoxHistory, LentBox, LentParticles, LentPiece
 from headrace.core.stored.records import Reason
 from headrace.feeder.loans import BoxLoan, Loans
 from headrace.feeder.particles import StrayParticle, gathered, rows_in_a_slab
-from headrace.feeder.pieces import box_readers, parts_of, pieces_of, read_piece
+from headrace.feeder.pieces import TilePiece, box_readers, boxes_at_once, parts_of, pieces_of, read_piece
 
 LENDER_LINKS = 16
 PAGE_BYTES = 2 << 20  # of the boxes' own cells. A page ends with the piece that takes it past this.
@@ -76,17 +77,16 @@ def pages_for(
     parts: list[Bytes] = []
     corners = unpack_rows(want.corners, loans.cut.axes if loans else 1)
     work_bytes = 0
-    for step, box in want.boxes if len(corners) else ():
-        loan = loans.find(step, box) if loans else None
+    for step, box, loan, pieces in _found(loans, want.boxes, corners) if loans and len(corners) else ():
         if loan is None or loan.copy is None or isinstance(loan.arrays, Reason):
             why = loan.arrays if loan else loans.lack(step) if loans else None
             if isinstance(why, Reason):
                 yield LentPieces(checksum(), [], True, why), []
                 return
             continue
-        recipe, scalars = loan.copy.recipe, b"".join(each.tobytes() for each in loan.arrays.scalars)
+        recipe, scalars = loan.copy.recipe, b"".join(loan.arrays.scalars)
         boxes.append(LentBox(step, box, scalars, loan.cover, []))
-        for piece, its_corners in pieces_of(recipe, parts_of(recipe, box, corners)):
+        for piece, its_corners in pieces:
             if work_bytes > PAGE_BYTES:
                 yield LentPieces(checksum(*parts), boxes, False), parts
                 boxes, parts, work_bytes = [LentBox(step, box, scalars, loan.cover, [])], [], 0
@@ -96,7 +96,7 @@ def pages_for(
             boxes[-1].pieces.append(LentPiece(piece.rows.astype("<i8").tobytes(), piece.at, piece.extent))
             for cells in read_piece(recipe, box_readers(recipe, arrays, piece.extent), its_corners):
                 parts.append(cells.reshape(-1).view(np.uint8))
-                work_bytes += cells.nbytes * recipe.cut.coarsen**recipe.cut.axes + PIECE_BYTES
+                work_bytes += cells.nbytes * recipe.cut.coarsen ** len(piece.at) + PIECE_BYTES
         for species in range(len(recipe.cut.particles)):
             try:
                 for found in _particles(loan, species, corners):
@@ -116,6 +116,23 @@ def pages_for(
                 return
         boxes[-1].is_last = True
     yield LentPieces(checksum(*parts), boxes, True), parts
+
+
+def _found(
+    loans: Loans, wanted: list[tuple[int, Box]], corners: Indices
+) -> Iterator[tuple[int, Box, BoxLoan | None, list[tuple[TilePiece, Indices]]]]:
+    """Each box's loan, and its pieces of these tiles. Steps that have the same box share that work."""
+    count = boxes_at_once(len(corners))
+    for at in range(0, len(wanted), count):
+        some = [(step, box, loans.find(step, box)) for step, box in wanted[at : at + count]]
+        recipes = {box: loan.copy.recipe for _, box, loan in some if loan and loan.copy}
+        boxes, pieces = list(recipes), defaultdict(list)
+        if boxes:
+            recipe = recipes[boxes[0]]  # they differ in nothing that matters to a piece
+            for number, piece, its_corners in pieces_of(recipe, parts_of(recipe, np.array(boxes), corners)):
+                pieces[boxes[number]].append((piece, its_corners))
+        for step, box, loan in some:
+            yield step, box, loan, pieces[box]
 
 
 def _particles(

@@ -1,24 +1,28 @@
 """The geometry of samples that span ranks: which parts of which tiles a box has, and reading those.
 
-A *part* is what one box has of one tile, and NumPy finds all of a box's at once. Tiles lie on a lattice, so a
-box cuts them in only a few ways. The parts of one way are a *piece*, which travels as one array. A large part
-is split into slabs, so that a feeder is never silent for long.
+A *part* is what one box has of one tile, and NumPy finds those of many boxes and tiles at once. Tiles lie on
+a lattice, so a box cuts them in only a few ways. The parts of one way are a *piece*, which travels as one
+array. A large part is split into slabs, so that a feeder is never silent for long.
+
+With small boxes the time goes on calls, not on cells. So what follows from a shape alone is remembered.
 """
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
 
-from headrace.core.census import split
-from headrace.core.columns import Array, Field, Indices
-from headrace.core.messages.pieces import Box
+from headrace.core.census import signature
+from headrace.core.columns import Array, Indices, as_raw
 from headrace.core.native.tiles import TileAxis, TileReader
 from headrace.feeder.cutter import Arrays
 from headrace.feeder.slabs import SLAB_BYTES
 from headrace.ring.declaration import Cut, Recipe
+
+PAIRS_AT_ONCE = 1 << 12  # of a box and a tile, unless there are more tiles
 
 
 class TilePiece(NamedTuple):
@@ -30,12 +34,27 @@ class TilePiece(NamedTuple):
 
 
 class TileParts(NamedTuple):
-    """What one box has of some tiles. A column is a part, and in the last three a row is an axis."""
+    """What some boxes have of some tiles. A column is a part, and in the last three a row is an axis."""
 
     rows: Indices  # which tile
+    boxes: Indices  # which box
     at: Indices  # as in TilePiece
     extent: Indices
     corners: Indices  # for the box's readers: see `box_readers`
+
+
+class FieldForm(NamedTuple):
+    """One field of one tile's piece, with its axes as the user put them."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype[np.generic]  # as raw bytes
+    place: tuple[slice, ...]  # in the tile
+
+
+class PieceForm(NamedTuple):
+    fields: list[FieldForm]
+    cells: int  # of the simulation's
+    signature: int  # see core/census.py
 
 
 def touching(cut: Cut, boxes: Indices, first: Indices, lengths: Sequence[int]) -> Array:
@@ -50,57 +69,60 @@ def touching(cut: Cut, boxes: Indices, first: Indices, lengths: Sequence[int]) -
     return found
 
 
-def parts_of(recipe: Recipe, box: Box, corners: Indices) -> TileParts:
-    """Each has at most a slab of the box."""
-    cut, (origin, sizes) = recipe.cut, split(box)
-    rows, firsts = np.arange(len(corners)), corners.T - np.array(cut.halo)[:, None]
-    spans = []
-    for axis, (lo, size, whole, halo, length) in enumerate(
-        zip(origin, sizes, cut.domain, cut.halo, cut.padded_tile, strict=True)
-    ):
-        start, stop = 0, size  # counted from the box's origin, as `firsts` now come to be
-        if not cut.periodic[axis]:  # a box at a wall stands for the cells beyond it too
-            start, stop = -halo * (lo == 0), size + halo * (lo + size == whole)
-        spans.append((start, stop))
-        shifts = (lo, lo - whole, lo + whole) if cut.periodic[axis] and halo else (lo,)
-        ahead = firsts[axis] - np.array(shifts)[:, None]
-        found = np.flatnonzero((ahead < stop) & (ahead > start - length))
-        kept = found % max(1, len(rows)) if len(shifts) > 1 else found
-        rows, firsts = rows.take(kept), firsts.take(kept, 1)
-        firsts[axis] = ahead.take(found)
-    (starts, stops), lengths = np.array(spans).T[..., None], np.array(cut.padded_tile)[:, None]
-    at = np.maximum(0, starts - firsts)
-    parts = TileParts(rows, at, np.minimum(lengths, stops - firsts) - at, firsts + at + lengths)
+def boxes_at_once(tiles: int) -> int:
+    return max(1, PAIRS_AT_ONCE // tiles)
+
+
+def parts_of(recipe: Recipe, boxes: Indices, corners: Indices) -> TileParts:
+    """Each has at most a slab of its box. `boxes` and `corners` are rows."""
+    cut, padded = recipe.cut, recipe.cut.padded_tile
+    origins, firsts = boxes.T[1 : 1 + cut.axes], corners.T - np.array(cut.halo)[:, None]
+    starts, stops = origins.copy(), origins + boxes.T[1 + cut.axes :]
+    numbers = np.arange(len(boxes))
+    for axis, (whole, halo, length) in enumerate(zip(cut.domain, cut.halo, padded, strict=True)):
+        start, stop, first = starts[axis], stops[axis], firsts[axis]
+        if halo and not cut.periodic[axis]:  # a box at a wall stands for the cells beyond it too
+            start[start == 0], stop[stop == whole] = -halo, whole + halo
+        first = first + np.array((0, whole, -whole) if cut.periodic[axis] and halo else (0,))[:, None]
+        if axis:  # only the pairs that have met so far
+            shifts, kept = ((first < stop.take(numbers)) & (first + length > start.take(numbers))).nonzero()
+            rows, numbers = rows.take(kept), numbers.take(kept)
+        else:
+            start, stop = start[:, None, None], stop[:, None, None]
+            numbers, shifts, kept = ((first < stop) & (first + length > start)).nonzero()
+            rows = kept
+        firsts = firsts.take(kept, 1)
+        firsts[axis] = first[shifts, kept]
+    lengths, at = np.array(padded)[:, None], np.maximum(0, starts.take(numbers, 1) - firsts)
+    extent = np.minimum(lengths, stops.take(numbers, 1) - firsts) - at
+    parts = TileParts(rows, numbers, at, extent, firsts - origins.take(numbers, 1) + at + lengths)
     most_cells = max(1, SLAB_BYTES // recipe.cell_bytes)
-    is_small = (
-        math.prod(cut.padded_tile) <= most_cells or not len(rows) or parts.extent.prod(0).max() <= most_cells
-    )
+    is_small = math.prod(padded) <= most_cells or not len(rows) or extent.prod(0).max() <= most_cells
     return parts if is_small else _in_slabs(parts, cut.coarsen, most_cells)
 
 
 def _in_slabs(parts: TileParts, unit: int, most_cells: int) -> TileParts:
     slabs = [
-        (row, slab_at, slab, [c + s - a for c, s, a in zip(corner, slab_at, at, strict=True)])
-        for row, at, extent, corner in zip(*(each.T.tolist() for each in parts), strict=True)
+        (row, box, slab_at, slab, [c + s - a for c, s, a in zip(corner, slab_at, at, strict=True)])
+        for row, box, at, extent, corner in zip(*(each.T.tolist() for each in parts), strict=True)
         for slab_at, slab in _slabs(at, extent, unit, most_cells)
     ]
     return TileParts(*(np.array(each).T for each in zip(*slabs, strict=True)))
 
 
-def pieces_of(recipe: Recipe, parts: TileParts) -> Iterator[tuple[TilePiece, Indices]]:
-    """Each has at most a slab, and comes with its parts' corners, as rows."""
-    ways = np.vstack([parts.rows, parts.at, parts.extent])
+def pieces_of(recipe: Recipe, parts: TileParts) -> Iterator[tuple[int, TilePiece, Indices]]:
+    """Box by box. Each has at most a slab, and comes with its box's number and its parts' corners as rows."""
+    axes, most_cells = recipe.cut.axes, SLAB_BYTES // recipe.cell_bytes
+    ways = np.concatenate([parts.rows[None], parts.at, parts.extent, parts.boxes[None]])
     ways = ways.take(order := np.lexsort(ways), 1)
-    corners, firsts = (
-        parts.corners.T.take(order, 0),
-        np.flatnonzero((ways[1:, 1:] != ways[1:, :-1]).any(0)) + 1,
-    )
-    for lo, hi in pairwise([0, *firsts.tolist(), len(order)]) if len(order) else ():
-        at, extent = map(tuple, ways[1:, lo].reshape(2, -1).tolist())
-        each = max(1, SLAB_BYTES // recipe.cell_bytes // math.prod(extent))
+    rows, corners = ways[0], parts.corners.T.take(order, 0)
+    firsts = [0, *((ways[1:, 1:] != ways[1:, :-1]).any(0).nonzero()[0] + 1).tolist()][: len(order)]
+    for (lo, hi), way in zip(pairwise([*firsts, len(order)]), ways[1:, firsts].T.tolist(), strict=True):
+        at, extent = tuple(way[:axes]), tuple(way[axes:-1])
+        each = most_cells // math.prod(extent) or 1
         for first in range(lo, hi, each):
             its = slice(first, min(hi, first + each))
-            yield TilePiece(ways[0, its], at, extent), corners[its]
+            yield way[-1], TilePiece(rows[its], at, extent), corners[its]
 
 
 def _slabs(
@@ -115,23 +137,47 @@ def _slabs(
         yield tuple(a + done for a, done in zip(at, offsets, strict=True)), tuple(sizes)
 
 
-def shape_of(cut: Cut, field: Field, extent: Sequence[int]) -> tuple[int, ...]:
-    """Of one tile's piece, with its axes as the user put them."""
-    return cut.as_put((*(size // cut.coarsen for size in extent), *field.shape))
+@lru_cache(maxsize=1024)
+def form_of(recipe: Recipe, at: tuple[int, ...], extent: tuple[int, ...]) -> PieceForm:
+    """Of a piece. Raises ValueError if it leaves its tile."""
+    cut, unit = recipe.cut, recipe.cut.coarsen
+    if any(a + n > most for a, n, most in zip(at, extent, cut.padded_tile, strict=True)):
+        raise ValueError("a piece leaves its tile")
+    cells = [slice(a // unit, (a + n) // unit) for a, n in zip(at, extent, strict=True)]
+    fields = [
+        FieldForm(
+            cut.as_put((*(size // unit for size in extent), *field.shape)),
+            as_raw(np.empty(0, field.dtype)).dtype,
+            cut.as_put((*cells, *(slice(None) for _ in field.shape))),
+        )
+        for field in recipe.fields
+    ]
+    return PieceForm(fields, math.prod(extent), signature(at, extent))
 
 
-def box_readers(recipe: Recipe, arrays: Arrays, extent: Sequence[int]) -> list[TileReader]:
+def box_readers(recipe: Recipe, arrays: Arrays, extent: tuple[int, ...]) -> list[TileReader]:
     """For each field. Beyond the box, which is then at a wall, its edge repeats.
 
     They take no negative corner, so a corner is the first cell's place in the box, plus a tile's length.
     """
-    cut, readers = recipe.cut, []
-    axes = [TileAxis(size, -back) for size, back in zip(extent, cut.padded_tile, strict=True)]
-    inner = tuple(slice(g, size - g) for g, size in zip(cut.ghosts, arrays.sizes, strict=True))
+    readers = []
     for array, data in arrays.fields:
-        skipped = sum(g * stride for g, stride in zip(cut.ghosts, array.strides, strict=False))
-        readers.append(TileReader(array[inner], data[skipped:], axes, cut.order(array.ndim)))
+        inner, skipped, axes, order = _reading(recipe.cut, array.shape, array.strides, extent)
+        readers.append(TileReader(array[inner], data[skipped:], axes, order))
     return readers
+
+
+@lru_cache(maxsize=1024)
+def _reading(
+    cut: Cut, sizes: tuple[int, ...], strides: tuple[int, ...], extent: tuple[int, ...]
+) -> tuple[tuple[slice, ...], int, tuple[TileAxis, ...], tuple[int, ...]]:
+    """An array's own cells, the bytes before those, and its reader's axes and their order."""
+    return (
+        tuple(slice(g, size - g) for g, size in zip(cut.ghosts, sizes, strict=False)),
+        sum(g * stride for g, stride in zip(cut.ghosts, strides, strict=False)),
+        tuple(TileAxis(size, -back) for size, back in zip(extent, cut.padded_tile, strict=True)),
+        cut.order(len(sizes)),
+    )
 
 
 def read_piece(recipe: Recipe, readers: list[TileReader], corners: Indices) -> list[Array]:

@@ -5,6 +5,7 @@ The native half (_tiles.c) is optional. Without it the bytes are the same, and t
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 from importlib import import_module
 from importlib.util import find_spec
 from typing import NamedTuple
@@ -55,19 +56,10 @@ class TileReader:
         `data` starts where the array does.
         """
         self._array, self._data, self._axes, self._places = array, data, axes, places
-        every = [*axes, *map(TileAxis, array.shape[len(axes) :])]
-        self._shape = [axis.length for _, axis in sorted(zip(places, every, strict=True))]
-        strides, item = array.strides, array.itemsize
-        steps = [item * math.prod(self._shape[place + 1 :]) for place in places]
-        order = sorted(range(array.ndim), key=lambda at: -strides[at] if every[at].length > 1 else -math.inf)
-        while order[-1] >= len(axes) and strides[order[-1]] == steps[order[-1]] == item:
-            item *= every[order.pop()].length  # adjacent components move as one
-        # A row is adjacent cells of the source, and rows are taken in the order in which they are written.
-        order[:-1] = sorted(order[:-1], key=lambda at: -steps[at])
-        columns = [*range(len(axes)), *[-1] * array.ndim]
-        table = [(*every[at], array.shape[at], strides[at], steps[at], columns[at]) for at in order]
-        self._table, self._item = np.array(table, np.int64), item
-        self.source = data, self._table, item  # for `paste`
+        self._shape, self._table, self._item = _walk(
+            array.shape, array.strides, array.itemsize, tuple(axes), tuple(places)
+        )
+        self.source = data, self._table, self._item  # for `paste`
 
     def take(self, corners: Indices) -> Array:
         """`corners` has a row for each tile. Returns them in C order, and the first axis counts them."""
@@ -80,3 +72,25 @@ class TileReader:
             tuple(each[:, *[None] * axis, :, *[None] * (last - axis)] for axis, each in enumerate(cells))
         ]
         return tiles
+
+
+@lru_cache(maxsize=1024)
+def _walk(
+    sizes: tuple[int, ...],
+    strides: tuple[int, ...],
+    item: int,
+    axes: tuple[TileAxis, ...],
+    places: tuple[int, ...],
+) -> tuple[list[int], Indices, int]:
+    """A tile's shape, the native half's table of axes, and the bytes that move as one."""
+    every = [*axes, *map(TileAxis, sizes[len(axes) :])]
+    shape = [axis.length for _, axis in sorted(zip(places, every, strict=True))]
+    steps = [item * math.prod(shape[place + 1 :]) for place in places]
+    order = sorted(range(len(sizes)), key=lambda at: -strides[at] if every[at].length > 1 else -math.inf)
+    while order[-1] >= len(axes) and strides[order[-1]] == steps[order[-1]] == item:
+        item *= every[order.pop()].length  # adjacent components move as one
+    # A row is adjacent cells of the source, and rows are taken in the order in which they are written.
+    order[:-1] = sorted(order[:-1], key=lambda at: -steps[at])
+    columns = [*range(len(axes)), *[-1] * len(sizes)]
+    table = [(*every[at], sizes[at], strides[at], steps[at], columns[at]) for at in order]
+    return shape, np.array(table, np.int64), item
