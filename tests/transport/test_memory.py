@@ -1,3 +1,4 @@
+import gc
 import os
 import queue
 import threading
@@ -19,6 +20,14 @@ VIEWS = {
     "frombuffer": lambda array: np.frombuffer(array, np.uint32, 2, 64),
     "through a memoryview": lambda array: np.asarray(memoryview(array)[64:]),
 }
+
+
+def test_pieces_give_pythons_collector_nothing_to_walk():
+    arena = Arena()
+    gc.collect()
+    before = len(gc.get_objects())
+    pieces = [arena.take(16) for _ in range(5000)]
+    assert len(gc.get_objects()) - before < len(pieces) / 4
 
 
 @pytest.mark.parametrize("make_view", VIEWS.values(), ids=VIEWS)

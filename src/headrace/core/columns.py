@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from functools import lru_cache
 from importlib import import_module
 from importlib.util import find_spec
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -114,6 +114,40 @@ COLUMN_BYTES = 144  # of the objects that say where a column lies
 USUAL_INDEX_BYTES = 1024  # which is a part of every block's cost: see settings/memory_budget.py
 
 
+class _ColumnLayout(NamedTuple):
+    # Each is (where it starts, bytes an item, where each sample's items start if ragged).
+    columns: list[tuple[int, int, Indices | None]]
+    nbytes: int
+    index_bytes: int  # of these objects, beyond the usual
+
+
+def _layout(fields: tuple[Field, ...], count: int, data: Bytes) -> _ColumnLayout:
+    columns: list[tuple[int, int, Indices | None]] = []
+    row_starts = {}
+    at = 0
+    for field in fields:
+        if field.ragged:
+            if at + count * LENGTH.itemsize > len(data):
+                raise ValueError("the block is too short for its lengths")
+            row_starts[field.name] = starts = np.zeros(count + 1, np.int64)
+            np.add.accumulate(np.frombuffer(data, LENGTH, count, at), dtype=np.int64, out=starts[1:])
+            columns.append((at, LENGTH.itemsize, None))
+            at += count * LENGTH.itemsize
+    for field in fields:
+        rows = row_starts.get(field.name)
+        columns.append((at, field.item_bytes, rows))
+        at += field.item_bytes * (count if rows is None else int(rows[-1]))
+    index_bytes = COLUMN_BYTES * len(columns) + sum(starts.nbytes for starts in row_starts.values())
+    return _ColumnLayout(columns, at, max(0, index_bytes - USUAL_INDEX_BYTES))
+
+
+@lru_cache(maxsize=256)
+def _shared_layout(schema: bytes, count: int) -> _ColumnLayout | None:
+    """That of all such blocks, unless a field is ragged."""
+    fields = parse_schema(schema)
+    return None if any(field.ragged for field in fields) else _layout(fields, count, np.empty(0, np.uint8))
+
+
 class Columns:
     """The bytes of `count` samples. Raises ValueError if they do not fit the schema."""
 
@@ -121,27 +155,10 @@ class Columns:
 
     def __init__(self, schema: bytes, count: int, data: Bytes) -> None:
         self.schema, self.count, self.data = _shared(schema), count, data
-        fields = parse_schema(schema)
-        # Each column is (where it starts, bytes an item, where each sample's items start if ragged).
-        self._columns: list[tuple[int, int, NDArray[np.int64] | None]] = []
-        row_starts = {}
-        at = 0
-        for field in fields:
-            if field.ragged:
-                if at + count * LENGTH.itemsize > len(data):
-                    raise ValueError("the block is too short for its lengths")
-                row_starts[field.name] = starts = np.zeros(count + 1, np.int64)
-                np.add.accumulate(np.frombuffer(data, LENGTH, count, at), dtype=np.int64, out=starts[1:])
-                self._columns.append((at, LENGTH.itemsize, None))
-                at += count * LENGTH.itemsize
-        for field in fields:
-            rows = row_starts.get(field.name)
-            self._columns.append((at, field.item_bytes, rows))
-            at += field.item_bytes * (count if rows is None else int(rows[-1]))
-        if at != len(data):
-            raise ValueError(f"the schema needs {at} bytes but the block has {len(data)}")
-        index_bytes = COLUMN_BYTES * len(self._columns) + sum(starts.nbytes for starts in row_starts.values())
-        self.index_bytes = max(0, index_bytes - USUAL_INDEX_BYTES)  # of this object, beyond a usual one
+        layout = _shared_layout(self.schema, count) or _layout(parse_schema(schema), count, data)
+        self._columns, nbytes, self.index_bytes = layout
+        if nbytes != len(data):
+            raise ValueError(f"the schema needs {nbytes} bytes but the block has {len(data)}")
 
     def extents(self, lo: int, hi: int) -> list[tuple[int, int]]:
         """Where samples lo..hi-1 of these lie in `data`: a (start, stop) for each column."""

@@ -27,6 +27,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
 from headrace.core.host import IDLE_AGES
+from headrace.core.sharded import ShardedDict
 from headrace.core.untracking import untrack
 from headrace.transport.machine import RAM_BYTES
 
@@ -151,9 +152,10 @@ class Arena:
         self._map = _map(self.fd)
         self._start = _address(np.frombuffer(self._map, np.uint8))
         self._extents = Extents(RAM_BYTES)
-        self._loans: dict[int, _Loan] = {}
+        self._loans = ShardedDict[int, _Loan]()
         # An array can die anywhere, even inside the allocator, so its death only appends here.
         self._returned: deque[_Loan] = deque()
+        self._on_return = self._returned.append  # one for each loan would be the collector's to walk
         self._freezes = self._frozen_before = 0  # a loan with fewer `freezes` than the second is frozen
         self._frozen: list[_Loan] = []  # those that have been returned
         self._warmed = 0
@@ -188,7 +190,7 @@ class Arena:
             self._sweep()
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
-        self._loans[offset] = loan = _Loan(array, self._returned.append)
+        self._loans[offset] = loan = _Loan(array, self._on_return)
         loan.offset, loan.nbytes, loan.freezes = offset, nbytes, self._freezes
         untrack(loan)
         return array
@@ -332,7 +334,7 @@ class Arena:
             if loan.freezes < self._frozen_before:
                 self._frozen.append(loan)
                 continue
-            del self._loans[loan.offset]
+            self._loans.pop(loan.offset)
             self._slot_bytes.pop(loan.offset, None)
             self._extents.give_back(loan.offset, loan.nbytes)
 

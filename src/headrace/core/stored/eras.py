@@ -10,6 +10,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from enum import IntEnum
 from itertools import pairwise
+from operator import attrgetter
 from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta, Struct
@@ -121,9 +122,12 @@ class Recollection(Struct, frozen=True, array_like=True, gc=False):
     left_out: tuple[LeftOut, ...] = ()
 
 
+_number = attrgetter("number")
+
+
 def place_of(eras: Sequence[Era], number: int) -> int:
     """The index of the era that has this number, or that it was merged into."""
-    return max(0, bisect_right(eras, number, key=lambda era: era.number) - 1)
+    return max(0, bisect_right(eras, number, key=_number) - 1)
 
 
 def spanning(first: Steps | None, second: Steps | None) -> Steps | None:

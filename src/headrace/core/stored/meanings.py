@@ -92,6 +92,7 @@ def is_unstated(schema: bytes, load: float) -> bool:
     return not load and without_meaning(schema) == schema
 
 
+@lru_cache(maxsize=1024)
 def meaning_of(shape: Shape) -> Meaning:
     return _look(shape), checksum(shape[1])
 

@@ -18,7 +18,7 @@ class Undone(Struct, frozen=True, array_like=True):
     retraining: Retraining = Retraining()
 
     def __contains__(self, version: int) -> bool:
-        return self.erases(version) or self.retraining.undoes(version)
+        return (bool(self.restores) and self.erases(version)) or self.retraining.undoes(version)
 
     def erases(self, version: int) -> bool:
         """A restore is only a new number for its checkpoint, so another restore does not erase it."""

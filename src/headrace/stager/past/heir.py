@@ -48,6 +48,7 @@ class Heir:
     ) -> None:
         self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self._has_files = undone is not None and not is_bequest
+        self._uses = uses_of(view)
         self.eras: tuple[list[int], list[int]] = [], []
         # What has come, even if it has been let go since. A bequest is too large, and has no repeats.
         self._taken = None if is_bequest else SampleSet()
@@ -57,7 +58,7 @@ class Heir:
             if stratum.samples:
                 unit = max(1.0, replays.part(at) / stratum.samples) / stratum.mean_worth
                 self._units[replays.eras[at].number] = unit
-        for use in uses_of(view):
+        for use in self._uses:
             eras = reservoirs[use].eras if undone else reservoirs[use].thin_eras()
             self.eras[use].extend(era.number for era in eras)
 
@@ -83,9 +84,13 @@ class Heir:
             return
         if is_used and not (is_carried or is_original) and label.used_in in _undone_versions(view):
             return
-        if is_original or was_carried:
-            self._drop_copies(span)
-        if not (new := self._lacking(span, label.use)):
+        if self._taken is None and not self._overlapping(span, label.use):  # as for most of a bequest
+            new = [(0, span.hi - span.lo)] if span.lo < span.hi else []
+        else:
+            if is_original or was_carried:
+                self._drop_copies(span)
+            new = self._lacking(span, label.use)
+        if not new:
             return
         data = view.memory.take(len(columns.data))
         data[:] = columns.data
@@ -106,12 +111,15 @@ class Heir:
             reservoir.add(block)
         reservoir.shrink()
 
+    def _overlapping(self, span: Span, use: Use) -> list[StoredBlock]:
+        undone = self._undone.pool.by_put.overlapping(span) if self._undone and use is Use.REPLAY else []
+        return self._reservoirs[use].by_put.overlapping(span) + undone
+
     def _lacking(self, span: Span, use: Use) -> list[tuple[int, int]]:
         """The ranges that are not here yet, counted from its start."""
         reservoir, undone = self._reservoirs[use], self._undone if use is Use.REPLAY else None
-        blocks = reservoir.by_put.overlapping(span) + (undone.pool.by_put.overlapping(span) if undone else [])
         known = self._taken or SampleSet()
-        for block in blocks:
+        for block in self._overlapping(span, use):
             for lo, hi in undone.with_the_used(block) if undone else block.seen * reservoir.holds(block):
                 known.add(Span(span.put, block.span.lo + lo, block.span.lo + hi))
         return [(lo - span.lo, hi - span.lo) for lo, hi in known.add(span)]
@@ -140,7 +148,7 @@ class Heir:
 
     def _wants(self, use: Use, era: int) -> bool:
         if self._undone:
-            return use in uses_of(self._view)
+            return use in self._uses
         eras = self._reservoirs[use].eras
         return eras[place_of(eras, era)].number in self.eras[use]
 

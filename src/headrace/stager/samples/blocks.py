@@ -17,6 +17,7 @@ from headrace.core.host import Memory
 from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
+from headrace.core.sharded import ShardedDict
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.untracking import untrack
 
@@ -177,7 +178,7 @@ class BlockPool:
         self.blocks: list[StoredBlock] = []
         self.lengths, self._keys = array("q"), array("d")  # the first is their `nbytes`
         self._key = key
-        self._place: dict[int, int] = {}  # each block's index, by its id
+        self._place: dict[int, int] | ShardedDict[int, int] = {}  # each block's index, by its id
         # Those whose key is at least the floor: its negative, their luck, and their id. Some may have gone.
         self._heap: list[tuple[float, float, int]] = []
         self._floor = math.inf

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.core.sharded import ShardedDict
 from headrace.core.stored.eras import Steps, spanning
 from headrace.core.untracking import untrack
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
@@ -23,6 +24,7 @@ class Stratum(BlockPool):
 
     def __init__(self) -> None:
         super().__init__(0, lambda block: block.luck)
+        self._place = ShardedDict()
         self.counts = array("q")  # of seen samples, in the order of `blocks`
         self.ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
         self._births, self._weights = array("d"), array("d")  # likewise

@@ -23,6 +23,7 @@ from typing import Any
 from pyroaring import BitMap
 
 from headrace.core.columns import Columns
+from headrace.core.sharded import ShardedDict
 from headrace.core.stored.forgetting import ForgottenSteps
 from headrace.core.stored.undoing import Undone
 from headrace.core.untracking import untrack
@@ -41,6 +42,7 @@ class UndonePool(BlockPool):
 
     def __init__(self, capacity: float) -> None:
         super().__init__(capacity, lambda block: block.luck)
+        self._place = ShardedDict()
         self.counts, self.eras = array("q"), array("q")  # the first is of the samples that are here
         self.block_steps, self.worths = array("d"), array("d")
         self.by_put = PutIndex()
@@ -152,13 +154,16 @@ class UndoneSamples:
     def take(self, block: StoredBlock) -> None:
         """A block from a file or a bequest. Each has the same chance of the room, undone or not."""
         reservoir = self._reservoir
-        most_bytes = max(self.pool.capacity, reservoir.nbytes + self.nbytes)  # any more is a chore's work
+        may_overflow = reservoir.nbytes + self.pool.nbytes + 2 * block.nbytes > self.pool.capacity
+        held_bytes = reservoir.nbytes + self.nbytes if may_overflow else 0  # which takes long to count
+        most_bytes = max(self.pool.capacity, held_bytes)  # any more is a chore's work
         reservoir.add(block)
         if block not in reservoir:  # its step is forgotten
             return
-        if any(version in self._undone for version in set(block.uses[::3])):
+        is_doubtful = any(map(self._undone.__contains__, block.uses[::3]))
+        if is_doubtful and self._split(block, block.seen)[0] != block.seen:
             self.put(block, self._sort(block))
-        while self.pool.blocks and reservoir.nbytes + self.nbytes > most_bytes:
+        while may_overflow and self.pool.blocks and reservoir.nbytes + self.nbytes > most_bytes:
             pools = [pool for pool in (self.pool, *reservoir.strata) if pool.blocks]
             if len({each for pool in pools for each in pool.blocks[:2]}) == 1:
                 return
@@ -200,11 +205,13 @@ class UndoneSamples:
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
         """Those with a use in the history, and those with only others. It sets `used_in` to the last such."""
-        if len(block.uses) == 3 and ranges == [tuple(block.uses[1:])]:  # as for most small blocks
-            if block.uses[0] in self._undone:
-                return [], ranges
-            block.used_in = block.uses[0]
-            return ranges, []
+        uses = block.uses
+        if len(ranges) == 1 and set(zip(uses[1::3], uses[2::3], strict=True)) == set(ranges):
+            for version in reversed(uses[::3]):  # each use took them all, as with most small blocks
+                if version not in self._undone:
+                    block.used_in = version
+                    return ranges, []
+            return [], ranges
         used, abandoned, held = BitMap(), BitMap(), _numbers(ranges)
         for version, lo, hi in uses_in(block):
             if version in self._undone:
