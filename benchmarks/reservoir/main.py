@@ -2,8 +2,9 @@
 
 `lost` counts the samples, less the forgotten step's, that are in no file of the save, and those that the
 ledger does not call used at the end. `longest_turn_ms` is the longest call on any stager's event loop,
-garbage collections included, and `longest_late_ms` the longest that a timer waited for that loop. `phases`
-has both for each part, and the most processor time of a turn. It takes up to 20 minutes.
+garbage collections included, and `longest_late_ms` the longest that a timer waited for that loop.
+`longest_round_ms` is the longest time between two versions at a stager whose trainer is at work. `phases` has
+all three for each part, and the most processor time of a turn. It takes up to 20 minutes.
 """
 
 import argparse
@@ -25,7 +26,7 @@ from headrace.core.samples import SampleSet
 from headrace.core.settings.run import Run
 from headrace.storage.sample_files import Folder, SampleReader
 
-MOST = {"lost": 0, "longest_turn_ms": 250}
+MOST = {"lost": 0, "longest_turn_ms": 250, "longest_round_ms": 1000}
 FORGOTTEN_STEP, STEPS_AHEAD, PATIENCE_S = 1, 3, 900.0
 # The buffers and the save have room and time for everything. Few replays make the filling quicker.
 SETTINGS = {
@@ -108,9 +109,7 @@ class Story:
 
     def figures(self, began: float, ended: float) -> dict[str, float]:
         lines = [line for line in self.lines if began < line["at"] <= ended + 0.3]
-        longest = {
-            key: max((line[key] for line in lines), default=0.0) for key in ("turn_ms", "cpu_ms", "late_ms")
-        }
+        longest = {key: max((line[key] for line in lines), default=0.0) for key in programs.FIGURES}
         return {"seconds": round(ended - began, 1)} | {key: round(ms) for key, ms in longest.items()}
 
 
@@ -150,6 +149,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         "lost": due - saved + steps * programs.STEP_SAMPLES - totals["used"],
         "longest_turn_ms": round(max(line["turn_ms"] for line in story.lines)),
         "longest_late_ms": round(max(line["late_ms"] for line in story.lines)),
+        "longest_round_ms": round(max(line["round_ms"] for line in story.lines)),
         "stagers_lost": status["lost_processes"],
         "dropped": totals["dropped"],
         "carry_over_errors": status["carry_over_errors"],

@@ -24,6 +24,7 @@ SMALL_PUTS, LARGE_PUT = (
 STEP_SAMPLES = SMALL_PUTS + LARGE_PUT
 BATCH = 512
 LOOK_S = 0.01
+FIGURES = "turn_ms", "cpu_ms", "late_ms", "round_ms"
 
 
 def rank(directory: Path, steps: str) -> None:
@@ -59,7 +60,8 @@ def stager(directory: Path, *argv: str) -> None:
     from headrace.stager.stager import Stager
     from headrace.transport.loop import Loop
 
-    call, start, longest = Loop._call, Stager.start, {"turn_ms": 0.0, "cpu_ms": 0.0, "late_ms": 0.0}
+    call, start, longest = Loop._call, Stager.start, dict.fromkeys(FIGURES, 0.0)
+    versions: dict[int, float] = {}  # when the latest came, unless no trainer has been at work since
     file = (directory / f"turns-{os.getpid()}.jsonl").open("a", buffering=1)
     stagers: list[Stager] = []
 
@@ -79,8 +81,18 @@ def stager(directory: Path, *argv: str) -> None:
         file.write(json.dumps(line) + "\n")
         longest.update(dict.fromkeys(longest, 0.0))
 
+    def time_round(now: float) -> None:
+        view = stagers[0].view
+        if view.is_leaving or not stagers[0].trainers.active():
+            versions.clear()
+        elif view.version > 0 and view.version not in versions:
+            if versions:
+                note("round_ms", now - versions.popitem()[1])
+            versions[view.version] = now
+
     def look(due_at: float, looks: int) -> None:
         note("late_ms", (now := time.monotonic()) - due_at)
+        time_round(now)
         if not looks % 25:
             write()
         stagers[0].view.host.after(LOOK_S, lambda: look(now + LOOK_S, looks + 1))
