@@ -16,7 +16,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import AddStripe, Taken
 from headrace.core.settings.config import parse_config
-from headrace.transport import striping
+from headrace.transport import detours, striping
 from headrace.transport.cards import LONGEST_REST_S, Cards, addresses_of
 from headrace.transport.frames import Inbox, Outbox
 from headrace.transport.host import RealHost
@@ -258,6 +258,20 @@ def test_a_card_has_failed_only_if_another_does_far_better(one, other, failed):
         for moved, is_waiting in looks:
             health.look(Traffic(health.delivered + moved, is_waiting=is_waiting))
     assert failed_cards(healths) == failed
+
+
+@pytest.mark.parametrize(
+    ("moved", "is_all_sent", "is_held_up"), [(100, True, False), (100, False, True), (0, True, True)]
+)
+def test_a_trickle_is_not_taken_for_a_slow_card(moved, is_all_sent, is_held_up, monkeypatch):
+    stripe, watched = StripeHealth("one", 0), detours._Watched()
+    busy = StripeHealth("other", 0)
+    busy.look(Traffic(1_000_000))
+    monkeypatch.setattr(detours, "traffic_of", lambda traffic: traffic)
+    for look in range(1, 9):
+        stripe.look(traffic := Traffic(look * moved, is_waiting=True, is_all_sent=is_all_sent))
+        watched.look(SimpleNamespace(socks=[traffic]))
+    assert bool(failed_cards([stripe, busy])) == (watched.waited > detours.STUCK_TICKS) == is_held_up
 
 
 @pytest.mark.parametrize(

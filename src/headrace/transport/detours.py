@@ -57,7 +57,8 @@ class _Watched:
         traffic = [traffic_of(sock) for sock in link.socks]
         moved = sum(each.delivered for each in traffic) - self.delivered
         self.delivered += moved
-        self.waited = self.waited + 1 if traffic and traffic[0].is_waiting else 0
+        is_waiting = bool(traffic) and traffic[0].is_waiting
+        self.waited = self.waited + 1 if is_waiting and traffic[0].is_held_up(moved) else int(is_waiting)
         self.stuck = self.stuck + 1 if self.waited > 1 and not moved else 0
         self.moved = self.moved + moved if self.waited > 1 else 0
 

@@ -31,6 +31,11 @@ class Traffic(NamedTuple):
     received: int = 0  # ever, also in the middle of a payload
     is_waiting: bool = False  # for the peer's machine to answer, as it does also while the peer is paused
     busy_s: float = 0.0  # for which it has had something to deliver, ever; 0 if the kernel does not say
+    is_all_sent: bool = False  # though the last of it may still be on its way
+
+    def is_held_up(self, moved: int) -> bool:
+        """Given what was delivered since the last look. A trickle always has a packet on its way."""
+        return self.is_waiting and not (moved and self.is_all_sent)
 
 
 def traffic_of(sock: Stream | None) -> Traffic:
@@ -39,7 +44,9 @@ def traffic_of(sock: Stream | None) -> Traffic:
             info = sockets.tcp_info(sock)
             is_waiting = bool(info.in_flight or info.probes)
             undelivered = info.in_flight + info.unsent
-            return Traffic(info.bytes_acked, undelivered, info.bytes_received, is_waiting, info.busy_s)
+            return Traffic(
+                info.bytes_acked, undelivered, info.bytes_received, is_waiting, info.busy_s, not info.unsent
+            )
     return Traffic()
 
 

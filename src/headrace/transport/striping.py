@@ -76,7 +76,7 @@ class StripeHealth:
     def look(self, traffic: Traffic) -> int:
         """Returns the bytes that it has delivered since the last look."""
         moved, self.delivered = traffic.delivered - self.delivered, traffic.delivered
-        self.waited = self.waited + 1 if traffic.is_waiting else 0
+        self.waited = self.waited + 1 if traffic.is_held_up(moved) else int(traffic.is_waiting)
         if moved or self.waited:
             self.recent.append(moved)
         return moved
