@@ -231,6 +231,20 @@ def test_a_slow_follower_sinks_until_it_holds_up_no_other(slow):
         assert watcher.version >= version - 25 * (name in slow or slow == ["stager"]), name
 
 
+@pytest.mark.parametrize("slow", [["desk-0"], ["desk-1"], ["desk-0", "desk-1", "desk-2"]], ids=str)
+def test_so_does_one_that_is_slow_only_in_sending(slow):
+    network = Network(world := World(0, trace=False), 1e-3)
+    root, watchers = Root(network), {}
+    for name in (f"desk-{n}" for n in range(12)):
+        watchers[name] = Watcher(network, name, lambda w, _: w.member.join(root.member))
+        world.run(0.5)
+    network.bytes_per_s, network.one_way = dict.fromkeys(slow, 30_000), dict.fromkeys(slow, "out")
+    for _ in range(60):
+        version = root.publish()
+        world.run(1.0)
+    assert {watcher.version for watcher in watchers.values()} == {version}
+
+
 class MachinesMemory:
     def __init__(self, machine, is_shut):
         self.machine, self._is_shut, self._lent = machine, is_shut, []

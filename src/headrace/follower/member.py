@@ -151,7 +151,9 @@ class TreeMember(Receiver):
     def _answer(self, latest: WeightsFile | None) -> None:
         if self._parent and self.branch.standing:
             version, filled = (latest.version, latest.filled) if latest else (-1, 0)
-            self._parent[0].send(Following(version, filled, 1 + self.branch.followers))
+            self._parent[0].send(
+                Following(version, filled, 1 + self.branch.followers, self.branch.sends_slowly)
+            )
 
     def _tick(self) -> None:
         self._host.after(BEAT_S, self._tick)

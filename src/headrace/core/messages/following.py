@@ -51,6 +51,7 @@ class Following(Message):
     version: int  # that is arriving, or arrived last
     filled: Natural  # bytes of it
     followers: Int31  # in its branch, with itself
+    sends_slowly: bool = False  # as far as it can tell from its children
 
 
 class Standing(Message):

@@ -5,7 +5,8 @@ finished is sent the newest, so a slow one skips versions. A parent whose places
 newcomer to its smallest branch. Either end hangs up on the other's silence.
 
 A child that falls far behind is *slow*. It is dropped once, to free those below it, and then gives its place
-up to any newcomer that is not. So it sinks until nobody is below it.
+up to any newcomer that is not. So it sinks until nobody is below it. A follower whose children prove slow
+one after another says that it sends slowly, and then sinks too.
 
 A parent sends all newcomers from one machine the same way, so they gather below its first follower. Those
 *neighbours* have places of their own, and are lent the whole file's memory in place of its chunks.
@@ -89,6 +90,7 @@ class _Offshoot:
     is_neighbour: bool
     who: int | str  # its machine, if that is known, since a slow link is the machine's
     followers: int = 1
+    sends_slowly: bool = False
     sending: WeightsFile | None = None
     sent: int = 0
     taken: int = 0
@@ -118,6 +120,11 @@ class Branch(Receiver):
         return min(sum(child.followers for child in self._children.values()), 1 << 30)
 
     @property
+    def sends_slowly(self) -> bool:
+        """Two children in a row have proved slow, and no transfer has been quick since."""
+        return self._patience > 2
+
+    @property
     def files(self) -> int:
         """How many it keeps in memory."""
         return len({self.newest, *(child.sending for child in self._children.values())} - {None})
@@ -144,6 +151,9 @@ class Branch(Receiver):
                 link.send(self.standing)
 
     def _proves_slow(self, child: _Offshoot) -> bool:
+        if child.sends_slowly and child.who not in self._slow:
+            self._slow.append(child.who)
+            return True
         if child.sending is None or child.taken == child.sending.filled:
             child.kept_up_at = self._clock()
             return False
@@ -161,7 +171,7 @@ class Branch(Receiver):
             return self._admit(link, message)
         if child is None or not isinstance(message, Following):
             return self.on_down(link)
-        child.followers = message.followers
+        child.followers, child.sends_slowly = message.followers, message.sends_slowly
         if child.sending and message.version == child.sending.version:
             child.taken = min(message.filled, child.sent)
             if child.taken == child.sending.filled:
@@ -170,7 +180,8 @@ class Branch(Receiver):
                 self.transfers_s.append(took_s := self._clock() - child.began_at)
                 if took_s < _usual_s(child.sending) and not child.is_neighbour:
                     self._patience = 1
-                    self._slow = deque((each for each in self._slow if each != child.who), MOST_SLOW)
+                    if not child.sends_slowly:
+                        self._slow = deque((each for each in self._slow if each != child.who), MOST_SLOW)
                 child.sending = None
             self._feed(link, child)
 
