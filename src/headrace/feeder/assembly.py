@@ -6,7 +6,7 @@ another, each for a stretch of its priorities. Those are spread over all of its 
 
 import math
 from collections import defaultdict
-from itertools import accumulate, compress, pairwise
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -123,10 +123,14 @@ class PutAssembly:
         if self._seen_puts == (puts := self.loans.puts_in(self.steps)):
             return False
         self._seen_puts, had = puts, len(self._have)
-        found: dict[bytes, _Overlay] = {}  # the latest, since steps mostly have the same boxes
+        # The latest of each, by what it follows from, since steps mostly have the same boxes.
+        near: tuple[object, Indices] = None, self.corners
+        found: dict[bytes, _Overlay] = {}
         for step in self.steps:
             rows, boxes = self._missing[step].nonzero()[0], self.loans.boxes_of(step)
-            left = self._own_first(step, boxes[self.near(boxes, rows)]) if len(rows) else []
+            if len(rows) and (asked := (boxes.tobytes(), rows.tobytes())) != near[0]:
+                near = asked, boxes[self.near(boxes, rows)]
+            left = self._own_first(step, near[1]) if len(rows) else []
             while left and len(rows) and not self.refusal:
                 some, left = left[: (count := boxes_at_once(len(rows)))], left[count:]
                 if (key := (table := np.array(some)).tobytes() + rows.tobytes()) not in found:
@@ -172,12 +176,12 @@ class PutAssembly:
             return
         assert loan.copy is not None
         self.first.add_target(loan.copy)
-        self._note_box(LentBox(step, box, b"".join(arrays.scalars), loan.cover, []))
+        self._note_box(LentBox(step, box, b"".join(map(bytes, arrays.scalars)), loan.cover, []))
         self._boxes[step].append(LocalBox(loan.copy.recipe, arrays))
         self._particles += [(step, box, n, LocalRows(bins)) for n, bins in enumerate(arrays.species)]
 
     def unfinished_rows(self) -> Indices:
-        return np.array(list(self._missing.values())).any(0).nonzero()[0]
+        return np.flatnonzero(np.array(list(self._missing.values())).any(0))
 
     def near(self, boxes: Indices, rows: Indices) -> Indices:
         """The numbers of those boxes that may have cells of these tiles."""
@@ -195,7 +199,7 @@ class PutAssembly:
             if len(rows) > 1:
                 pairs = touching(self._cut, np.array(some)[:, None], firsts, self._cut.padded_tile)
                 is_touched |= pairs.any(0)
-                some = list(compress(some, pairs.any(1).tolist()))
+                some = [some[number] for number in np.flatnonzero(pairs.any(1)).tolist()]
             wanted += [(step, box) for box in some for step in self.steps if (step, box) not in self._have]
         return wanted, rows[is_touched] if len(rows) > 1 else rows
 
@@ -286,7 +290,10 @@ class PutAssembly:
             return
         self.held.chance = max(LEAST_CHANCE, self.share * min(1.0, self._cover / gate))
         recipe, scalars = self.first.recipe, [self._scalars[step][0] for step in self.steps]
-        states = [JoinedState(recipe, self._boxes[step], self._parts[step], self._patches[step]) for step in self.steps]
+        states = [
+            JoinedState(recipe, self._boxes[step], self._parts[step], self._patches[step])
+            for step in self.steps
+        ]
         mesh = TileJoiner(recipe, self.held.priorities.start, self.corners, states, scalars)
         self.held.cut_with(self._with_particles(mesh) if recipe.particles else mesh)
 

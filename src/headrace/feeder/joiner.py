@@ -15,7 +15,15 @@ import numpy as np
 from headrace.core.columns import Array, Bytes, Indices
 from headrace.core.native.tiles import TileReader, can_paste, paste
 from headrace.feeder.cutter import Arrays
-from headrace.feeder.pieces import PieceForm, TileParts, TilePiece, box_readers, form_of, pieces_of, read_piece
+from headrace.feeder.pieces import (
+    PieceForm,
+    TileParts,
+    TilePiece,
+    box_readers,
+    form_of,
+    pieces_of,
+    read_piece,
+)
 from headrace.feeder.slabs import SLAB_BYTES, interleave, resident
 from headrace.ring.declaration import Recipe
 
@@ -92,7 +100,9 @@ class JoinedState:
         """`parts` are those of the `boxes`."""
         self._recipe, cut = recipe, recipe.cut
         self._forms = form_of(recipe, (0,) * cut.axes, cut.padded_tile).fields
-        self._pasted = PastedBoxes(recipe, boxes, parts) if boxes and cut.coarsen == 1 and can_paste() else None
+        self._pasted = (
+            PastedBoxes(recipe, boxes, parts) if boxes and cut.coarsen == 1 and can_paste() else None
+        )
         self._patches = patches = patches + [
             TilePatch(piece, form_of(recipe, piece.at, piece.extent), local=(boxes[number], corners))
             for each in (() if self._pasted else parts)

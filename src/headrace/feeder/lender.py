@@ -84,7 +84,7 @@ def pages_for(
                 yield LentPieces(checksum(), [], True, why), []
                 return
             continue
-        recipe, scalars = loan.copy.recipe, b"".join(loan.arrays.scalars)
+        recipe, scalars = loan.copy.recipe, b"".join(map(bytes, loan.arrays.scalars))
         boxes.append(LentBox(step, box, scalars, loan.cover, []))
         for piece, its_corners in pieces:
             if work_bytes > PAGE_BYTES:

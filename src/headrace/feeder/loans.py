@@ -138,8 +138,10 @@ class Loans:
 
     def puts_in(self, steps: list[int]) -> int:
         """A step in which some were only counted has one more."""
-        known = sum(self._steps[step].puts for step in steps if step in self._steps)
-        return known + sum(self.lack(step) is not None for step in steps)
+        puts = 0
+        for step in steps:
+            puts += (self._steps[step].puts if step in self._steps else 0) + (self.lack(step) is not None)
+        return puts
 
     def boxes_of(self, step: int) -> Indices:
         packed = self._steps[step].layout if step in self._steps else b""
@@ -152,8 +154,10 @@ class Loans:
         """Why a box of this step may be gone without a trace, if one may."""
         if step in self._steps and (reason := self._steps[step].unplaced):
             return reason
-        was_tallied = any(step in steps for holder in self.holders.values() for steps in holder.tallied)
-        return Reason.PIECE_DROPPED if was_tallied or step < self._freed_below else None
+        for holder in self.holders.values():
+            if holder.tallied and any(step in steps for steps in holder.tallied):
+                return Reason.PIECE_DROPPED
+        return Reason.PIECE_DROPPED if step < self._freed_below else None
 
     def free_below(self, below: int) -> None:
         self._freed_below = max(self._freed_below, below)

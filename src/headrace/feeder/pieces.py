@@ -78,7 +78,7 @@ def parts_of(recipe: Recipe, boxes: Indices, corners: Indices) -> TileParts:
     cut, padded = recipe.cut, recipe.cut.padded_tile
     origins, firsts = boxes.T[1 : 1 + cut.axes], corners.T - np.array(cut.halo)[:, None]
     starts, stops = origins.copy(), origins + boxes.T[1 + cut.axes :]
-    numbers = np.arange(len(boxes))
+    numbers = rows = np.empty(0, np.int64)
     for axis, (whole, halo, length) in enumerate(zip(cut.domain, cut.halo, padded, strict=True)):
         start, stop, first = starts[axis], stops[axis], firsts[axis]
         if halo and not cut.periodic[axis]:  # a box at a wall stands for the cells beyond it too

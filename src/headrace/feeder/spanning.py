@@ -50,6 +50,7 @@ from headrace.ring.reader import RingReader
 
 ROOM_BYTES = 64 * MB
 LONGEST_PAUSE_S = 0.25  # between two rounds of requests
+HALVING_S = 0.1  # between two walks through a crowded ring's boxes, or a feeder that is behind would stay so
 BEGUN_AT_ONCE = 8  # assemblies, between two looks at the sockets
 MOST_WAITING = 16  # histories whose ranks have finished, for a rank that has yet to put
 MOST_TOLD = 64  # sentences
@@ -96,7 +97,7 @@ class Spanning:
         self._atlas = b""
         self._lenders: dict[BoxHistory, Lenders] = {}  # as far as the atlas has been looked at
         self._told: set[object] = set()  # what has had its sentence
-        self._tick_at = inf
+        self._tick_at, self._halve_at = inf, -inf
         self._lender = BoxLender(self._loans, lambda: self._clock_s, event_buffer.note_misfit)
         self._borrower = Borrower(host, lambda: self._clock_s, self._review)
 
@@ -355,7 +356,11 @@ class Spanning:
                 if not assembly.asking:
                     self._tick_in(max(FIRST_PAUSE_S, assembly.ask_at - now))
         self._borrower.dial()
-        self._keep_to_half()
+        if now >= self._halve_at:
+            self._halve_at = now + HALVING_S
+            self._keep_to_half()
+        elif self._over_half():
+            self._tick_in(self._halve_at - now)
         if self._may_begin:
             self._tick_in(0)
 

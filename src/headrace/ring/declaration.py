@@ -8,7 +8,7 @@ import json
 import math
 import operator
 from collections.abc import Iterable, Mapping, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import product
 from typing import Any, NamedTuple, TypeVar
 
@@ -49,7 +49,7 @@ PARTICLE_INDEX = np.dtype("<u4")  # a rank leaves room for one after its cells, 
 _Each = TypeVar("_Each")
 
 
-class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, dict=True, cache_hash=True):
     """Tiles, or bunches, or with neither a sample for each entry of the first axis."""
 
     tile: tuple[int, ...] = ()
@@ -190,7 +190,7 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         """For each species its field of ids, if the particles in a tile are matched by them."""
         return [f"{cells.partition('/')[0]}/{self.match}" for cells in self.particles] if self.match else []
 
-    @property
+    @cached_property
     def axes(self) -> int:
         """How many axes are cut. In a ring they are an array's first, wherever the user has them."""
         return len(self.tile) or 1
@@ -215,17 +215,17 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         """How many targets a sample has."""
         return self.targets or (1 if self.target_after else 0)
 
-    @property
+    @cached_property
     def padded_tile(self) -> tuple[int, ...]:
         """A tile with its halo."""
         return tuple(tile + 2 * halo for tile, halo in zip(self.tile, self.halo, strict=True))
 
-    @property
+    @cached_property
     def cube_cells(self) -> int:
         """How many `coarsen` makes into one."""
         return math.prod([self.coarsen] * self.axes)
 
-    @property
+    @cached_property
     def sample_cells(self) -> int:
         return math.prod(size // self.coarsen for size in self.padded_tile)
 
