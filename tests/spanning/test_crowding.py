@@ -1,5 +1,9 @@
 """Samples that span ranks, when a feeder has more to join than it has time or memory for."""
 
+import sys
+from itertools import count, product
+
+import numpy as np
 import pytest
 
 from headrace.core.settings.config import MB, Config, SimulationSettings
@@ -8,8 +12,8 @@ from headrace.feeder import lender
 from headrace.feeder.borrower import MOST_QUEUED
 from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.spanning import BEGUN_AT_ONCE
-from tests.spanning.cases import PAIR, Case, whole
-from tests.spanning.nodes import Play
+from tests.spanning.cases import KIND, PAIR, Case, whole
+from tests.spanning.nodes import Nodes, Play
 
 FIELD = Case(whole(32, 32, **PAIR), (2, 2), nodes=2)
 STATED = Config(simulation=SimulationSettings(memory_mb=256))
@@ -159,3 +163,21 @@ def test_a_slow_lender_whose_rank_lags_and_whose_boxes_move_costs_nothing(slow_s
         play.nodes.run(0.2)
     play.nodes.run(200)
     assert play.finish() == {"sent": 79, "no_target": 1}
+
+
+def test_a_put_of_one_small_tile_needs_few_calls_however_many_boxes_touch_it():
+    """Its 18 boxes took 5,900, and a light load of such puts was dropped. The fixture's are counted too."""
+    nodes, calls, side = Nodes(2), count(), 16
+    declared = {"tile": (side, side), "halo": 1, "target_after": 1, "periodic": True}
+    ranks = [nodes.rank(n, n % 2, domain=(4 * side, 8 * side), **declared) for n in range(4)]
+    before = sys.getprofile()
+    for step in range(9):
+        for n, box in product(range(4), range(8)):
+            ranks[n].put(step, KIND, {"origin": (side * n, side * box), "u": np.zeros((side, side), "f4")})
+        sys.setprofile(lambda _frame, event, _: event.endswith("call") and next(calls))
+        try:
+            nodes.run(0.5)
+        finally:
+            sys.setprofile(before)
+    assert nodes.totals()["sent"] == 8 * 32
+    assert next(calls) / (8 * 32) < 3000

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from headrace.core.bounds import LEAST_CHANCE
-from headrace.core.census import signatures, step_of_kind
+from headrace.core.census import step_of_kind
 from headrace.core.columns import Array, Bytes, Indices, as_raw
 from headrace.core.messages.pieces import Box, LentBox
 from headrace.core.stored.records import Reason
@@ -27,7 +27,7 @@ from headrace.feeder.particles import (
     ParticleSource,
     no_rows,
 )
-from headrace.feeder.pieces import TileParts, TilePiece, boxes_at_once, form_of, parts_of, touching
+from headrace.feeder.pieces import Overlay, TileParts, TilePiece, boxes_at_once, form_of, overlay, touching
 from headrace.feeder.windows import WholeCopy
 
 FIRST_PAUSE_S = 0.01
@@ -42,15 +42,6 @@ class BorrowedBox(NamedTuple):
     lent: LentBox
     patches: list[TilePatch]
     particles: list[tuple[int, ParticleSource]]  # each with its species
-
-
-class _Overlay(NamedTuple):
-    """Some of the node's own boxes, held against some tiles."""
-
-    parts: TileParts
-    counts: list[int]  # of those, by box
-    cells: Indices  # these two are by part
-    signatures: Array
 
 
 class PutAssembly:
@@ -123,9 +114,9 @@ class PutAssembly:
         if self._seen_puts == (puts := self.loans.puts_in(self.steps)):
             return False
         self._seen_puts, had = puts, len(self._have)
-        # The latest of each, by what it follows from, since steps mostly have the same boxes.
+        # The latest of each, with what it follows from, as steps mostly have the same boxes.
         near: tuple[object, Indices] = None, self.corners
-        found: dict[bytes, _Overlay] = {}
+        found: tuple[object, Overlay] | None = None
         for step in self.steps:
             rows, boxes = self._missing[step].nonzero()[0], self.loans.boxes_of(step)
             if len(rows) and (asked := (boxes.tobytes(), rows.tobytes())) != near[0]:
@@ -133,9 +124,12 @@ class PutAssembly:
             left = self._own_first(step, near[1]) if len(rows) else []
             while left and len(rows) and not self.refusal:
                 some, left = left[: (count := boxes_at_once(len(rows)))], left[count:]
-                if (key := (table := np.array(some)).tobytes() + rows.tobytes()) not in found:
-                    found = {key: self._overlay(table, rows)}
-                self._take_boxes(step, some, found[key])
+                if found is None or found[0] != (some, rows.tobytes()):
+                    found = (
+                        (some, rows.tobytes()),
+                        overlay(self.first.recipe, some, self.corners.take(rows, 0)),
+                    )
+                self._take_boxes(step, some, rows, found[1])
                 rows = self._missing[step].nonzero()[0]
             if len(rows) and not self.refusal:
                 self.refusal = self.loans.lack(step)
@@ -146,18 +140,9 @@ class PutAssembly:
         new = (box for box in map(tuple, boxes.tolist()) if (step, box) not in self._have)
         return sorted(new, key=self.box.__ne__)
 
-    def _overlay(self, boxes: Indices, rows: Indices) -> _Overlay:
-        parts = parts_of(self.first.recipe, boxes, self.corners.take(rows, 0))
-        return _Overlay(
-            parts._replace(rows=rows.take(parts.rows)),
-            np.bincount(parts.boxes, minlength=len(boxes)).tolist(),
-            parts.extent.prod(0),
-            signatures(parts.at, parts.extent),
-        )
-
-    def _take_boxes(self, step: int, boxes: list[Box], overlay: _Overlay) -> None:
-        numbers, parts = [], overlay.parts
-        for box, count in zip(boxes, overlay.counts, strict=True):
+    def _take_boxes(self, step: int, boxes: list[Box], rows: Indices, found: Overlay) -> None:
+        (counts, cells, signed), parts, numbers = found.sums, found.parts, []
+        for box, count in zip(boxes, counts, strict=True):
             numbers.append(len(self._boxes[step]))
             if count:
                 self._take_box(step, box)
@@ -165,8 +150,9 @@ class PutAssembly:
                 return
             self._have.add((step, box))
         if len(parts.rows):
-            self._parts[step].append(parts._replace(boxes=np.array(numbers).take(parts.boxes)))
-            self._count(step, parts.rows, overlay.cells, overlay.signatures)
+            rows = rows.take(parts.rows)
+            self._parts[step].append(TileParts(rows, np.array(numbers).take(parts.boxes), *parts[2:]))
+            self._count(step, rows, cells, signed)
 
     def _take_box(self, step: int, box: Box) -> None:
         loan = self.loans.find(step, box)
@@ -185,10 +171,12 @@ class PutAssembly:
 
     def near(self, boxes: Indices, rows: Indices) -> Indices:
         """The numbers of those boxes that may have cells of these tiles."""
-        corners = self.corners.take(rows, 0).T.copy()
-        least = corners.min(1)
-        lengths = (corners.max(1) - least + self._cut.padded_tile).tolist()
-        return np.flatnonzero(touching(self._cut, boxes, least - self._cut.halo, lengths))
+        least, lengths = self.corners[rows[0]], self._cut.padded_tile
+        if len(rows) > 1:
+            corners = self.corners.take(rows, 0).T.copy()
+            least = corners.min(1)
+            lengths = (corners.max(1) - least + lengths).tolist()
+        return touching(self._cut, boxes, least - self._cut.halo, lengths).nonzero()[0]
 
     def to_ask(self, boxes: list[Box], rows: Indices) -> tuple[list[tuple[int, Box]], Indices]:
         """Of boxes that are `near` these tiles: those still needed, by step, and the tiles they touch."""

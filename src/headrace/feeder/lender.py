@@ -4,7 +4,6 @@ An answer comes in pages, and each is cut only when it is asked for. So a lender
 of its few links, and nothing in a ring waits for a borrower that has paused.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -19,7 +18,7 @@ from headrace.core.messages.pieces import Box, BoxHistory, LentBox, LentParticle
 from headrace.core.stored.records import Reason
 from headrace.feeder.loans import BoxLoan, Loans
 from headrace.feeder.particles import StrayParticle, gathered, rows_in_a_slab
-from headrace.feeder.pieces import TilePiece, box_readers, boxes_at_once, parts_of, pieces_of, read_piece
+from headrace.feeder.pieces import box_readers, boxes_at_once, overlay, read_piece
 
 LENDER_LINKS = 16
 PAGE_BYTES = 2 << 20  # of the boxes' own cells. A page ends with the piece that takes it past this.
@@ -93,7 +92,7 @@ def pages_for(
             if isinstance(arrays := loan.arrays, Reason):  # it has been given back meanwhile
                 yield LentPieces(checksum(), [], True, arrays), []
                 return
-            boxes[-1].pieces.append(LentPiece(piece.rows.astype("<i8").tobytes(), piece.at, piece.extent))
+            boxes[-1].pieces.append(piece)
             for cells in read_piece(recipe, box_readers(recipe, arrays, piece.extent), its_corners):
                 parts.append(cells.reshape(-1).view(np.uint8))
                 work_bytes += cells.nbytes * recipe.cut.coarsen ** len(piece.at) + PIECE_BYTES
@@ -120,19 +119,17 @@ def pages_for(
 
 def _found(
     loans: Loans, wanted: list[tuple[int, Box]], corners: Indices
-) -> Iterator[tuple[int, Box, BoxLoan | None, list[tuple[TilePiece, Indices]]]]:
+) -> Iterator[tuple[int, Box, BoxLoan | None, list[tuple[LentPiece, Indices]]]]:
     """Each box's loan, and its pieces of these tiles. Steps that have the same box share that work."""
     count = boxes_at_once(len(corners))
     for at in range(0, len(wanted), count):
         some = [(step, box, loans.find(step, box)) for step, box in wanted[at : at + count]]
         recipes = {box: loan.copy.recipe for _, box, loan in some if loan and loan.copy}
-        boxes, pieces = list(recipes), defaultdict(list)
-        if boxes:
-            recipe = recipes[boxes[0]]  # they differ in nothing that matters to a piece
-            for number, piece, its_corners in pieces_of(recipe, parts_of(recipe, np.array(boxes), corners)):
-                pieces[boxes[number]].append((piece, its_corners))
+        pieces = {}
+        if recipe := next(iter(recipes.values()), None):  # they differ in nothing that matters to a piece
+            pieces = dict(zip(recipes, overlay(recipe, list(recipes), corners).to_lend, strict=True))
         for step, box, loan in some:
-            yield step, box, loan, pieces[box]
+            yield step, box, loan, pieces.get(box, [])
 
 
 def _particles(

@@ -9,20 +9,22 @@ With small boxes the time goes on calls, not on cells. So what follows from a sh
 
 import math
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
 
-from headrace.core.census import signature
+from headrace.core.census import signature, signatures, unpack_rows
 from headrace.core.columns import Array, Indices, as_raw
+from headrace.core.messages.pieces import Box, LentPiece
 from headrace.core.native.tiles import TileAxis, TileReader
 from headrace.feeder.cutter import Arrays
 from headrace.feeder.slabs import SLAB_BYTES
 from headrace.ring.declaration import Cut, Recipe
 
 PAIRS_AT_ONCE = 1 << 12  # of a box and a tile, unless there are more tiles
+MOST_REMEMBERED_PAIRS = 64  # among more, the calls cost little beside the work
 
 
 class TilePiece(NamedTuple):
@@ -73,7 +75,48 @@ def boxes_at_once(tiles: int) -> int:
     return max(1, PAIRS_AT_ONCE // tiles)
 
 
-def parts_of(recipe: Recipe, boxes: Indices, corners: Indices) -> TileParts:
+class Overlay:
+    """Some boxes, held against some tiles. It may be shared, so nothing in it is to be changed."""
+
+    def __init__(self, recipe: Recipe, boxes: Indices, corners: Indices) -> None:
+        self._recipe, self._count = recipe, len(boxes)
+        self.parts = _parts_of(recipe, boxes, corners)
+
+    @cached_property
+    def sums(self) -> tuple[list[int], Indices, Array]:
+        """Each box's number of parts, and each part's cells and signature."""
+        _, boxes, at, extent, _ = self.parts
+        return np.bincount(boxes, minlength=self._count).tolist(), extent.prod(0), signatures(at, extent)
+
+    @cached_property
+    def to_lend(self) -> list[list[tuple[LentPiece, Indices]]]:
+        """Each box's pieces, with their parts' corners."""
+        by_box: list[list[tuple[LentPiece, Indices]]] = [[] for _ in range(self._count)]
+        for number, (rows, at, extent), corners in pieces_of(self._recipe, self.parts):
+            by_box[number].append((LentPiece(rows.astype("<i8").tobytes(), at, extent), corners))
+        return by_box
+
+
+def overlay(recipe: Recipe, boxes: Sequence[Box], corners: Indices) -> Overlay:
+    """Away from the domain's ends it depends only on how they lie to each other, which mostly repeats."""
+    table, cut = np.array(boxes, "<i8"), recipe.cut
+    if len(boxes) * len(corners) > MOST_REMEMBERED_PAIRS:
+        return Overlay(recipe, table, corners)
+    origins, sizes = table[:, 1 : 1 + cut.axes], table[:, 1 + cut.axes :]
+    shift = np.concatenate([origins, corners]).min(0) - 1
+    shift *= (shift > 0) & ((origins + sizes).max(0) < cut.domain)
+    origins -= shift
+    table[:, 0] = 0  # their ranks
+    return _remembered(recipe, table.tobytes(), (corners - shift).astype("<i8").tobytes(), SLAB_BYTES)
+
+
+@lru_cache(maxsize=128)
+def _remembered(recipe: Recipe, boxes: bytes, corners: bytes, _slab_bytes: int) -> Overlay:
+    axes = recipe.cut.axes
+    return Overlay(recipe, unpack_rows(boxes, 1 + 2 * axes), unpack_rows(corners, axes))
+
+
+def _parts_of(recipe: Recipe, boxes: Indices, corners: Indices) -> TileParts:
     """Each has at most a slab of its box. `boxes` and `corners` are rows."""
     cut, padded = recipe.cut, recipe.cut.padded_tile
     origins, firsts = boxes.T[1 : 1 + cut.axes], corners.T - np.array(cut.halo)[:, None]
