@@ -29,7 +29,7 @@ MESSAGES = {
     7: "ccda6008ab890d0b",
     8: "1359f0e446e8c86e",
     9: "e4bb0f771f20678d",
-    10: "d8568f85dcaf64bb",
+    10: "8bb15a042d71498d",
 }
 
 RECORDS = {
