@@ -23,11 +23,15 @@ MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
 FEW_SAMPLES, FEW_SAMPLES_BYTES = 8, 256 << 10
 
 
+def most_block_bytes(affordable_bytes: float) -> float:
+    return min(MAX_BLOCK_BYTES, max(MIN_BLOCK_BYTES, affordable_bytes or MAX_BLOCK_BYTES))
+
+
 def block_samples(kept: int, kept_bytes: int, trainers: int, affordable_bytes: float = 0) -> int:
     """Few enough that a put can reach every trainer, but not so few that messages cost more than bytes."""
     sample_bytes = max(1, kept_bytes // kept)
     least = max(MIN_BLOCK_BYTES // sample_bytes, min(FEW_SAMPLES, FEW_SAMPLES_BYTES // sample_bytes))
-    most_bytes = min(MAX_BLOCK_BYTES, max(MIN_BLOCK_BYTES, affordable_bytes or MAX_BLOCK_BYTES))
+    most_bytes = most_block_bytes(affordable_bytes)
     return max(1, min(max(kept // max(1, trainers), least), round(most_bytes / sample_bytes)))
 
 

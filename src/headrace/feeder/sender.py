@@ -6,7 +6,8 @@ because closing it would put its blocks in doubt, but another takes its place. N
 
 Where a step is large enough to give every stager a worthwhile turn, that is all the shuffle that is needed,
 and the blocks are *direct*. If there are links enough for all, they then stay open and a turn is one block.
-With smaller steps, turns are long, and the stager shuffles the blocks along its row.
+Among hundreds of feeders, blocks are direct too, in turns of a few: a stager's mix comes from their number.
+Otherwise turns are long, and the stager shuffles the blocks along its row.
 
 A stager has only so many places for feeders. While it says that all are taken, a turn also ends after a
 moment, and the next dial joins the back of its queue. Otherwise those who put often would keep them for good.
@@ -23,8 +24,8 @@ from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, Hello, Message, Taken
 from headrace.core.settings.config import MB
 from headrace.core.stored.records import Reason
-from headrace.feeder.backlog import Backlog, Shares, reach
-from headrace.feeder.held_put import OutgoingBlock
+from headrace.feeder.backlog import VISITORS, Backlog, Shares, reach
+from headrace.feeder.held_put import OutgoingBlock, most_block_bytes
 from headrace.ring.reader import RingReader
 
 log = logging.getLogger(__name__)
@@ -32,6 +33,8 @@ log = logging.getLogger(__name__)
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
 MIN_DIRECT_BYTES, MAX_DIRECT_BYTES = 1 << 20, 8 << 20  # of a turn; a shorter one is not worth a dial
+DIRECT_FROM_FEEDERS = VISITORS  # each group then hears from so many in a burst, and each member from over 16
+SHORT_TURN_BLOCKS, SHORT_TURN_BYTES = 4, 1 << 20  # the lesser. A dial costs about as much as a block.
 MAX_SET_ASIDE = 8
 CUTS_AT_ONCE = 4  # blocks or slabs of whole arrays, between two turns of the event loop
 LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
@@ -204,6 +207,9 @@ class Sender(Receiver):
     def _turn(self) -> tuple[bool, float]:
         """Whether blocks are direct now, and how much a link is sent before it makes way for another."""
         share = max(self.step_bytes, self._backlog.load) / len(self._group_of)
+        if share < MIN_DIRECT_BYTES and self._feeders >= DIRECT_FROM_FEEDERS:
+            block_bytes = most_block_bytes(self._backlog.affordable_bytes)
+            return True, min(SHORT_TURN_BLOCKS * block_bytes, SHORT_TURN_BYTES)
         if share < MIN_DIRECT_BYTES:
             return False, TURN_BYTES
         if len(self._group_of) <= self._max_links:
