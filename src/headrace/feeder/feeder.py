@@ -154,6 +154,10 @@ class Feeder:
         """For the data of all the node's rings."""
         return max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
 
+    @property
+    def _burst_bytes(self) -> float:
+        return float(sum(source.burst_bytes for source in self._sources if not source.ended))
+
     def _room_to_borrow(self) -> float:
         """Each run has an equal part, so that one that has paused takes none of the others'."""
         rings_bytes = sum(source.reader.touched_bytes for source in self._sources)
@@ -318,8 +322,14 @@ class Feeder:
         if self._sender.busy and self._news is not None:
             if not self._steered:
                 self._steered, news = True, self._news
+                load = self._burst_bytes / max(1.0, news.burst_bytes) if news.burst_bytes else 1.0
                 self._sender.steer(
-                    _decode(news.layout), news.demand_weights, news.suspected, news.trainers, news.feeders
+                    _decode(news.layout),
+                    news.demand_weights,
+                    news.suspected,
+                    news.trainers,
+                    news.feeders,
+                    load,
                 )
             self._sender.wake()
 
@@ -427,7 +437,7 @@ class Feeder:
             open_ranks=len(running),
             drained=stopped and self.are_others_done() and is_sent and not unread,
             blocked_ms=self._blocked_ms,
-            burst_bytes=float(sum(source.burst_bytes for source in running)),
+            burst_bytes=self._burst_bytes,
             sockets=self._host.sockets(),
             cycle_s=max(cycle_s(flows.nbytes), cycle_s(flows.samples)),
             overdue_bytes=self._backlog.bytes_put_before(overdue_at)

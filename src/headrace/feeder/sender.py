@@ -111,7 +111,9 @@ class Sender(Receiver):
         suspected: list[int],
         trainers: int,
         feeders: int = 0,
+        load: float = 1.0,
     ) -> None:
+        """`load` is what this node offers in a step, over the mean of all the feeders."""
         if layout is not self._layout:
             self._layout, self._turns, self._points = layout, {}, {}
             self._group_of = {member.id: g for g, group in enumerate(layout.groups) for member in group}
@@ -121,8 +123,9 @@ class Sender(Receiver):
         )
         self._suspected, self._trainers, self._feeders = set(suspected), reach(trainers, feeders), feeders
         # Where the stagers' places are scarce, take only a fair share of them, and hold none idle.
+        # A heavy node's share is larger, or its samples would come last, and be trained on least.
         fair = LINKS_A_STAGER * len(self._group_of) // max(1, feeders)
-        self._max_links = min(self._most_links, max(2, fair))
+        self._max_links = min(self._most_links, round(max(2, fair) * max(1.0, load)))
         self._idle_s = IDLE_S if fair >= self._most_links else TICK_S
         self._reachable_without = None
         for lane in list(self._lanes.values()):

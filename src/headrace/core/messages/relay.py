@@ -49,6 +49,7 @@ class FeederAssignment(Message):
     founding: int = 0  # CommitPointer.lineage
     atlas: bytes | None = b""  # see keeper/flow/atlas.py; None as for `layout`
     marks: tuple[LendingMark, ...] = ()
+    burst_bytes: Amount = 0.0  # the mean of those in the feeders' reports
 
 
 class FeederReport(Struct, array_like=True, gc=False):

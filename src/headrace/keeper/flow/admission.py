@@ -74,6 +74,7 @@ class Admission:
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
         self._capacity: float = FILLING_MB * MB  # of a stager's buffer, on average
+        self._feeder_burst_bytes = 0.0  # see FeederAssignment.burst_bytes
         self._payload = 1.0
         self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
         # They have yet to find this keeper.
@@ -198,6 +199,7 @@ class Admission:
                 founding=published.pointer.lineage,
                 atlas=self._atlas.atlas,
                 marks=tuple(self._atlas.marks),
+                burst_bytes=self._feeder_burst_bytes,
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]
@@ -279,6 +281,7 @@ class Admission:
         reports = self._current_reports()
         offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode it
+        self._feeder_burst_bytes = min(offered / max(1, len(reports)), MAX_AMOUNT)
         steps_s = [report.step_s for report in reports if report.step_s]
         self._steered_in = self._commit_log.pointer.phase
         if self._steered_in is not Phase.RUNNING:
