@@ -32,7 +32,7 @@ class Bench:
             self.config, 0, self.buffer, geometry, Stopwatch(lambda: next(ticks) * tick_s), Random(0)
         )
         self.rows, self.counts = [], Counter()
-        self._delivered = defaultdict(dict)
+        self._delivered, self.chances = defaultdict(dict), []
         self._feeders = count(1)
         self.new_feeder()
 
@@ -81,6 +81,7 @@ class Bench:
 
     def _receive(self, outgoing):
         span, fields = outgoing.span, parse_schema(outgoing.put.schema)
+        self.chances += [outgoing.chance] * len(span)
         columns = Columns(outgoing.put.schema, len(span), np.concatenate(outgoing.parts))
         for at, index in enumerate(Permutation(0, span.put).indices(span.lo, span.hi).tolist()):
             index += span.put.first

@@ -187,8 +187,8 @@ headrace_status headrace_put_boxes(headrace *out, int64_t step, const char *kind
                                    const int64_t *origins, int origin_axes, const headrace_field *fields,
                                    int field_count, headrace_receipt *receipts);
 
-/* Whether a stager has had every kept sample, and the ledger knows it. It never waits, and works after
- * closing. Receipts from more than a million puts ago are forgotten, and give false. */
+/* Whether each kept sample is with a stager or thinned, and the ledger knows it. It never waits, and works
+ * after closing. Receipts from more than a million puts ago are forgotten, and give false. */
 bool headrace_staged(headrace *out, const headrace_receipt *receipt);
 
 /* The index of the sample that holds a priority, or -1 if there is none. Priorities below `kept` were kept, the

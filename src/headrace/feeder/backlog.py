@@ -8,6 +8,7 @@ from itertools import accumulate, islice
 from math import ceil, inf
 from random import Random
 
+from headrace.core.samples import PutId
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut, OutgoingBlock, block_samples
 from headrace.ring.reader import RingReader
@@ -43,6 +44,7 @@ class Backlog:
         self._copies: list[OutgoingBlock] = []  # cut ahead of their turn: see `copy_out`
         self.copies_load = 0
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
+        self.wanted_chance: Callable[[PutId], float] = lambda _: 1.0  # see HeldPut.cut
         self.objects_room_bytes = inf  # for what is kept of the puts. Their samples are in the rings.
         self._has_overflowed = False  # since it was last empty
         self.step_s = 0.0  # the usual one, or 0
@@ -96,7 +98,7 @@ class Backlog:
         ends = list(accumulate(-(-put.unsent // samples) for put, samples in sizes.items()))
         put = self._unfinished or self._puts[bisect_right(ends, point * ends[-1])]
         self.load -= _load(put)
-        outgoing = put.cut(sizes[put])
+        outgoing = put.cut(sizes[put], self.wanted_chance(put.put))
         self._unfinished = put if put.in_mid_cut else None
         if put.is_ready:
             self.load += _load(put)

@@ -16,6 +16,7 @@ from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
+from headrace.core.samples import Holdout, PutId
 from headrace.core.settings.config import MB, Config
 from headrace.core.settings.memory_budget import (
     LEAST_BORROWED_BYTES,
@@ -79,6 +80,8 @@ class Feeder:
         self._counts_in: list[tuple[int, Callable[[], None]]] = []  # event batches, and whom to tell of each
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog(host.now)
+        self._backlog.wanted_chance = self._wanted_chance
+        self._holdout = Holdout(config)
         self._demand = NodeDemand()
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.spanning = Spanning(host, config, self._event_buffer, self._backlog, self.wake)
@@ -157,6 +160,13 @@ class Feeder:
     @property
     def _burst_bytes(self) -> float:
         return float(sum(source.burst_bytes for source in self._sources if not source.ended))
+
+    def _wanted_chance(self, put: PutId) -> float:
+        """Under overload, the stagers would thin whatever a put that still waits has beyond this."""
+        rate = self._news.overload_rate if self._news else 0.0
+        if not rate or put in self._holdout:  # which they never thin
+            return 1.0
+        return rate * self._config.drops.weight(put.rank, put.kind)
 
     def _room_to_borrow(self) -> float:
         """Each run has an equal part, so that one that has paused takes none of the others'."""

@@ -21,6 +21,7 @@ from headrace.ring.reader import RingReader
 
 MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
 FEW_SAMPLES, FEW_SAMPLES_BYTES = 8, 256 << 10
+THINNED_BELOW = 0.5  # of a put's chance. A keep rate that only wavers must cost the slower feeders nothing.
 
 
 def most_block_bytes(affordable_bytes: float) -> float:
@@ -33,6 +34,12 @@ def block_samples(kept: int, kept_bytes: int, trainers: int, affordable_bytes: f
     least = max(MIN_BLOCK_BYTES // sample_bytes, min(FEW_SAMPLES, FEW_SAMPLES_BYTES // sample_bytes))
     most_bytes = most_block_bytes(affordable_bytes)
     return max(1, min(max(kept // max(1, trainers), least), round(most_bytes / sample_bytes)))
+
+
+def _evenly(left: int, samples: int) -> int:
+    """The size of the next block, if so many are cut into like blocks of at most `samples`."""
+    blocks = -(-left // samples)
+    return -(-left // blocks)
 
 
 @dataclass(slots=True)
@@ -62,10 +69,11 @@ class OutgoingBlock:
     nbytes: int
     pins: bool = True  # its chunk, from which the link may have yet to read
     weight: int = 1  # that the simulation gave its samples
+    share: float = 1.0  # that the feeder's thinning left of the samples that it stands for
 
     @property
     def chance(self) -> float:
-        return min(1.0, self.put.chance * min(self.weight, 1 / max(LEAST_CHANCE, self.put.keep_share)))
+        return max(LEAST_CHANCE, self.share * self.put.chance_at(self.weight))
 
 
 class HeldPut:
@@ -103,12 +111,17 @@ class HeldPut:
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
         self._ready_to = MAX_COUNT  # the first priority that its cutter lacks
         self._on_part_cut: Callable[[], None] = lambda: None
+        self._thinned_to, self._thinned_share = 0, 1.0  # priorities before the first have outlived `_thin`
         event_buffer.counts["holding"] += self.kept
 
     @property
     def priorities(self) -> range:
         """The unsent ones of a whole put."""
         return range(self._chunks[0].sent, self._chunks[0].entry.hi)
+
+    def chance_at(self, weight: int) -> float:
+        """That with which the rank kept the samples that the simulation gave this weight."""
+        return min(1.0, self.chance * min(weight, 1 / max(LEAST_CHANCE, self.keep_share)))
 
     def draw(self, seed: int) -> Permutation | WeightedOrder:
         return self.order or Permutation(seed, self.put)
@@ -136,9 +149,12 @@ class HeldPut:
     def in_mid_cut(self) -> bool:
         return self._cutting is not None
 
-    def cut(self, samples: int) -> OutgoingBlock | None:
-        """The next block, of about this many samples. None if it needs another call, or was corrupt."""
-        self._cutting = self._cutting or self._cut(samples)
+    def cut(self, samples: int, wanted_chance: float = 1.0) -> OutgoingBlock | None:
+        """The next block, of about this many samples. None if it needs another call, or was corrupt.
+
+        If the rank kept them with far more than `wanted_chance`, it stands for others, which are thinned.
+        """
+        self._cutting = self._cutting or self._cut(samples, wanted_chance)
         try:
             return next(self._cutting)
         except StopIteration as stop:
@@ -146,7 +162,7 @@ class HeldPut:
             outgoing: OutgoingBlock | None = stop.value
             return outgoing
 
-    def _cut(self, samples: int) -> Generator[None, None, OutgoingBlock | None]:
+    def _cut(self, samples: int, wanted_chance: float) -> Generator[None, None, OutgoingBlock | None]:
         chunk = self._chunks[0]
         entry = chunk.entry
         if chunk.columns is None:
@@ -157,9 +173,13 @@ class HeldPut:
                 self._drop_chunk(Reason.CORRUPT)
                 return None
         weight, stop = self.order.class_at(chunk.sent) if self.order else (1, entry.hi)
-        left, first = min(stop, entry.hi, self._ready_to) - chunk.sent, chunk.sent - entry.lo
-        blocks = -(-left // samples)
-        count = -(-left // blocks)
+        stop, share = min(stop, entry.hi, self._ready_to), wanted_chance * weight / self.chance_at(weight)
+        if share < THINNED_BELOW and chunk.sent >= self._thinned_to:
+            self._thin(stop - chunk.sent, share, samples)
+        stop, share = (
+            (self._thinned_to, self._thinned_share) if chunk.sent < self._thinned_to else (stop, 1.0)
+        )
+        count, first = _evenly(stop - chunk.sent, samples), chunk.sent - entry.lo
         if chunk.whole:  # cutting copies, so it should not have to be done twice
             count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
@@ -181,11 +201,23 @@ class HeldPut:
                 break
             count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
         chunk.pins += 1
-        outgoing = OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight)
+        outgoing = OutgoingBlock(self, chunk, self._advance(count), parts, nbytes, weight=weight, share=share)
         if self.unsent and not self.is_ready:
             chunk.columns = None
             self._on_part_cut()
         return outgoing
+
+    def _thin(self, left: int, share: float, samples: int) -> None:
+        """Drops as many of the next samples as one block stands for, if that share is to be sent of `left`.
+
+        Priorities are a random order, so this is a fair draw. It goes by blocks, since the ring cannot tell
+        an heir that the rest have another chance.
+        """
+        wanted = max(1, round(share * left))
+        count = _evenly(wanted, samples)
+        if thinned := count * left // wanted - count:
+            self._drop_next(thinned, Reason.THINNED)
+        self._thinned_to, self._thinned_share = self._chunks[0].sent + count, count / (count + thinned)
 
     def tell_of_unmatched(self, unmatched: int, rows: int, where: str, fix: str) -> None:
         """The ledger counts samples, and calls these used. So only this shows that some rows are not."""
@@ -226,12 +258,16 @@ class HeldPut:
 
     def _drop_chunk(self, reason: Reason) -> None:
         chunk = self._chunks[0]
-        nbytes = chunk.unsent_bytes
-        span = self._advance(chunk.entry.hi - chunk.sent)
-        self._event_buffer.drop(span, nbytes, reason)
+        self._drop_next(chunk.entry.hi - chunk.sent, reason)
+
+    def _drop_next(self, count: int, reason: Reason) -> None:
+        chunk = self._chunks[0]
+        bytes_before = chunk.unsent_bytes
+        span = self._advance(count)
+        self._event_buffer.drop(span, bytes_before - chunk.unsent_bytes, reason)
         self._event_buffer.counts["holding"] -= len(span)
         self._free_if_read(chunk)
-        self._let_go(span, taken=False)
+        self._let_go(span, taken=reason is Reason.THINNED)  # as if by a stager, so the receipt turns `staged`
 
     def _advance(self, count: int) -> Span:
         chunk = self._chunks[0]

@@ -62,7 +62,7 @@ class Receipt(Struct, gc=False, eq=False):
 
     @property
     def staged(self) -> bool:
-        """Turns true once a stager has had every kept sample and the ledger knows it. It never waits."""
+        """Turns true once each kept sample is with a stager or thinned, and the ledger knows. Never waits."""
         if self._entry is None:
             return self._owner.is_counted(self._tally_serial, self._tally_samples)
         return self._owner.is_staged(self._entry)

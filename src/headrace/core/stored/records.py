@@ -53,7 +53,7 @@ class Reason(StrEnum):
     HELD_OUT_OVERLAP = "held_out_overlap"  # it would put a held-out sample's state in a gradient
     FATAL = "fatal"  # three trainers died with it in their batches
     LAGGED = "lagged"  # its run was behind another on the same ring, which needed the room
-    THINNED = "thinned"  # shed by a stager that held more than training could soon take
+    THINNED = "thinned"  # shed by a stager or a feeder that held more than training could soon take
     NO_FEEDER = "no_feeder"  # its rank ended before any feeder had read it
     OTHER_RELEASE = "other_release"  # its rank's library is of another release than its feeder
     PIECE_DROPPED = "piece_dropped"  # a box that it spans was not copied, or has had to leave its ring

@@ -200,6 +200,7 @@ class Admission:
                 atlas=self._atlas.atlas,
                 marks=tuple(self._atlas.marks),
                 burst_bytes=self._feeder_burst_bytes,
+                overload_rate=self._horizon.rate if self._horizon.rate < 1 else 0.0,
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]
