@@ -1,7 +1,8 @@
-"""The time of a step for an FNO and a transformer, through a plain loop, Lightning and Accelerate.
+"""The time of a step for an FNO, transformers and a ResNet, through a plain loop, Lightning and Accelerate.
 
 The products are real, on one thread a trainer. Each ratio is to a plain loop under DDP with the same model
 and optimizer, so a framework's own work counts against Headrace. Only `step` checks the means.
+`deep` and `resnet` have hundreds of small tensors. For those, compare processor times with `apart`.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 import headrace
 from benchmarks.harness.drive import add_directory_options, new_directory
@@ -27,7 +29,8 @@ from benchmarks.rounds.site import number_trainers
 from benchmarks.sst.launch import die_with_parent
 from benchmarks.step.runs import ENVIRONMENT, PATIENCE_S, SETTINGS
 
-LOOPS = ("ddp", "plain", "lightning", "accelerate")
+PEERS = ("apart", "ddp")
+LOOPS = (*PEERS, "plain", "lightning", "accelerate")
 ROLES = [sys.executable, "-m", "benchmarks.loops.roles"]
 WARM_UP_STEPS = 8
 
@@ -58,7 +61,7 @@ def under_headrace(directory: Path, command: list[str], trainers: int) -> Iterat
 
 
 @contextmanager
-def under_ddp(directory: Path, command: list[str], trainers: int) -> Iterator[None]:
+def without_headrace(directory: Path, command: list[str], trainers: int) -> Iterator[None]:
     with ExitStack() as stack:
         for index in range(trainers):
             process = subprocess.Popen(
@@ -69,15 +72,15 @@ def under_ddp(directory: Path, command: list[str], trainers: int) -> Iterator[No
         yield
 
 
-def await_passes(directory: Path, more: int) -> list[float]:
-    """When each of the next so many began."""
+def await_passes(directory: Path, more: int) -> NDArray[np.float64]:
+    """When each of the next so many began, on the clock and in processor time."""
     passes, give_up_at = directory / "passes", time.monotonic() + PATIENCE_S
-    before = len(passes.read_text().split())
-    while len(times := passes.read_text().split()[before:]) < more:
+    before = len(passes.read_text().splitlines())
+    while len(times := passes.read_text().splitlines()[before:]) < more:
         if time.monotonic() > give_up_at:
             raise SystemExit(f"The training in {directory} is not stepping: see its logs.")
         time.sleep(0.1)
-    return [*map(float, times)]
+    return np.loadtxt(times)
 
 
 def main(argv: list[str]) -> dict[str, Any]:
@@ -89,23 +92,28 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--trace", action="store_true", help="trace each run of Headrace afterwards")
     add_directory_options(parser)
     options = parser.parse_args(argv)
-    top, ms = new_directory("loops", options.under), {}
+    top, ms, cpu_ms = new_directory("loops", options.under), {}, {}
     for model, optimizer, loop in itertools.product(options.models, options.optimizers, options.loops):
         if (model, optimizer) == ("fno", "fused"):
             continue
         (directory := top / f"{model}_{optimizer}_{loop}").mkdir()
         (directory / "passes").touch()
         command = [*ROLES, str(directory), loop, model, optimizer, str(options.trainers)]
-        with (under_ddp if loop == "ddp" else under_headrace)(directory, command, options.trainers):
+        with (without_headrace if loop in PEERS else under_headrace)(directory, command, options.trainers):
             await_passes(directory, WARM_UP_STEPS)
-            gaps_ms = 1000 * np.diff(await_passes(directory, options.steps + 1))
-            if options.trace and loop != "ddp":
+            gaps_ms, used_ms = 1000 * np.diff(await_passes(directory, options.steps + 1).T)
+            if options.trace and loop not in PEERS:
                 start_trace(directory / "run", directory / "trace.json").wait()
         ms[directory.name] = round(float(np.median(gaps_ms)), 1)
-        print(f"{directory.name}: median {ms[directory.name]} ms, mean {gaps_ms.mean():.1f}", flush=True)
+        cpu_ms[directory.name] = round(float(np.median(used_ms)), 1)
+        times = (
+            f"median {ms[directory.name]} ms, mean {gaps_ms.mean():.1f}, processor {cpu_ms[directory.name]}"
+        )
+        print(f"{directory.name}: {times}", flush=True)
         if not options.keep:
             shutil.rmtree(directory)
     if not options.keep:
         top.rmdir()
-    peers = {name: ms.get(f"{name.rpartition('_')[0]}_ddp") for name in ms if not name.endswith("_ddp")}
-    return {"ratios": {name: round(ms[name] / peer, 3) for name, peer in peers.items() if peer}, "ms": ms}
+    peers = {name: ms.get(f"{name.rpartition('_')[0]}_ddp") for name in ms if not name.endswith(PEERS)}
+    ratios = {name: round(ms[name] / peer, 3) for name, peer in peers.items() if peer}
+    return {"ratios": ratios, "ms": ms, "cpu_ms": cpu_ms}

@@ -1,11 +1,13 @@
 """`python -m benchmarks.loops.roles rank`, or `... DIRECTORY LOOP MODEL OPTIMIZER TRAINERS INDEX`.
 
-Each runs until it is killed. The first trainer writes down when each of its forward passes begins.
+Each runs until it is killed. The first trainer writes down when each of its forward passes begins, and
+its processor time until then.
 """
 
 import itertools
 import sys
 import time
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -42,13 +44,34 @@ class Fno(nn.Module):
         return self.project(x)[:, 0]
 
 
-def transformer(width: int = 256) -> nn.Module:
-    """An encoder over the field's rows: 6.3 M parameters in 100 tensors."""
+def transformer(width: int = 256, layers: int = 8) -> nn.Module:
+    """An encoder over the field's rows: by default, 6.3 M parameters in 100 tensors."""
     layer = partial(nn.TransformerEncoderLayer, width, 8, 4 * width, 0, batch_first=True, norm_first=True)
-    return nn.Sequential(nn.Linear(CELLS, width), *(layer() for _ in range(8)), nn.Linear(width, CELLS))
+    return nn.Sequential(nn.Linear(CELLS, width), *(layer() for _ in range(layers)), nn.Linear(width, CELLS))
 
 
-MODELS = {"fno": Fno, "transformer": transformer}
+class Residual(nn.Sequential):
+    def __init__(self, width: int) -> None:
+        super().__init__(nn.Conv1d(width, width, 3, padding=1, bias=False), nn.BatchNorm1d(width), nn.ReLU())
+
+    def forward(self, x: Tensor) -> Tensor:
+        return x + super().forward(x)
+
+
+def resnet() -> nn.Module:
+    """0.5 M parameters in 332 tensors of uneven sizes, and 324 statistics. The field's rows are channels."""
+    layers: list[nn.Module] = []
+    for before, width in itertools.pairwise((CELLS, 16, 32, 64)):
+        layers += [nn.Conv1d(before, width, 1), *(Residual(width) for _ in range(36))]
+    return nn.Sequential(*layers, nn.Conv1d(64, CELLS, 1))
+
+
+MODELS = {
+    "fno": Fno,
+    "transformer": transformer,
+    "deep": partial(transformer, 32, 50),  # 0.6 M parameters in 604 tensors
+    "resnet": resnet,
+}
 OPTIMIZERS = {
     "sgd": partial(torch.optim.SGD, momentum=0.9),
     "adamw": torch.optim.AdamW,
@@ -70,7 +93,7 @@ class Training:
     def loss(self, model: nn.Module, field: Tensor) -> Tensor:
         if not self._index:
             with open(self._directory / "passes", "a") as passes:
-                passes.write(f"{time.monotonic()}\n")
+                passes.write(f"{time.monotonic()} {time.process_time()}\n")
         return nn.functional.mse_loss(model(field), field.roll(1, -1))
 
     def loader(self) -> Any:
@@ -111,8 +134,18 @@ class Training:
         ).fit(module, self.loader())
 
     def ddp(self) -> None:
-        """A plain loop, with one batch that never changes."""
         model = wrap_in_ddp(self.model, Gloo(), f"file://{self._directory}/gloo", self._index, self._trainers)
+        for step in self._steps(model):
+            if step < 2:
+                choose_congestion_control(Gloo().congestion_control)
+
+    def apart(self) -> None:
+        """Each trainer by itself, with nothing shared."""
+        for _ in self._steps(self.model):
+            pass
+
+    def _steps(self, model: nn.Module) -> Iterator[int]:
+        """Of a plain loop, with one batch that never changes."""
         field = torch.rand(BATCH, CELLS, CELLS)
         for step in itertools.count():
             self.loss(model, field).backward()
@@ -120,8 +153,7 @@ class Training:
                 nn.utils.clip_grad_norm_(model.parameters(), self.clip_norm)
             self.optimizer.step()
             self.optimizer.zero_grad()
-            if step < 2:
-                choose_congestion_control(Gloo().congestion_control)
+            yield step
 
 
 def simulate() -> None:
