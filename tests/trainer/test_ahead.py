@@ -24,7 +24,7 @@ pytestmark = [
     pytest.mark.filterwarnings("error"),
     pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2"),
 ]
-WIDTH = 131  # odd, and a square of it is a large tensor
+WIDTH = 257  # odd, and a square of it is a large tensor
 
 
 @pytest.fixture(autouse=True)

@@ -45,6 +45,7 @@ _LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, *_BY_ROWS, *_BY
 
 LOCAL = ["local", None]
 ABSENT = object()
+LONG = 16  # entries, from which a list or a dictionary is first offered to the caller of `encode`
 
 _LOCAL_KINDS = (torch.dtype, torch.device, torch.optim.Optimizer)  # beside whatever is callable
 _PLAIN = frozenset({type(None), bool, int, str})
@@ -64,6 +65,8 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
             return value
         if kind is float:
             return value if math.isfinite(value) else ["float", repr(value)]
+        if (kind is list or kind is dict) and len(value) >= LONG and (known := other(value)) is not None:
+            return known
         if kind is list:  # this and the next are only short cuts, for what a digest meets most often
             return ["list", [item if type(item) in _PLAIN else node(item) for item in value]]
         if kind is dict and canonical:
@@ -466,12 +469,24 @@ def are_equal(one: Any, other: Any) -> bool:
     return has_values and _checksum(*flat[0]) == _checksum(*flat[1])
 
 
-def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list[Tensor]]:
-    """The tree as JSON, and the dense tensors that it names by number. `real` views complex ones as pairs."""
+def flatten(
+    state: Any,
+    canonical: bool,
+    real: bool = True,
+    first: int = 0,
+    recall: Callable[[Any, int], tuple[bytes, list[Tensor]] | None] = lambda part, first: None,
+) -> tuple[bytes, list[Tensor]]:
+    """The tree as JSON, and the dense tensors that it names by number. `real` views complex ones as pairs.
+
+    The numbers begin at `first`. `recall` may know what this function would give for a part of the state.
+    """
     tensors: list[Tensor] = []
 
     def node(value: Any) -> Any:
         if not isinstance(value, Tensor):
+            if recalled := recall(value, first + len(tensors)):
+                tensors.extend(recalled[1])
+                return msgspec.Raw(recalled[0])
             return LOCAL if isinstance(value, _LOCAL_KINDS) else None
         if value.layout is not torch.strided:
             return _sparse_node(value.detach(), node)
@@ -479,9 +494,9 @@ def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list
             return ["transposed", node(value.mT)]  # as from `eigh` or `qr`; products would round otherwise
         if real and value.is_complex():
             tensors.append(torch.view_as_real(value.detach().resolve_conj()))
-            return ["complex_tensor", len(tensors) - 1]
+            return ["complex_tensor", first + len(tensors) - 1]
         tensors.append(value)
-        return ["tensor", len(tensors) - 1]
+        return ["tensor", first + len(tensors) - 1]
 
     text, found = msgspec.json.encode(encode(state, node, canonical=canonical)), tensors.copy()
     tensors.clear()  # `node` refers to itself, so until a collection it would keep a replaced state alive

@@ -3,6 +3,7 @@ way also works for any other device, by copying. `cuda/` has the GPU's own.
 """
 
 from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Any
 
 import msgspec
@@ -13,6 +14,7 @@ from torch import Tensor
 from headrace.core.columns import Bytes, checksum
 from headrace.core.native.hashing import hash_arrays
 from headrace.storage import snapshot
+from headrace.trainer import small_tensors
 from headrace.trainer.batch import Placement
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter, HostWriter
@@ -22,21 +24,51 @@ from headrace.trainer.gradients.writer import GradientWriter, HostWriter
 # Since each tensor is hashed by itself, threads can share the work, and a replica that already knows a
 # tensor's hash need not read it again. A saved state has a checksum of its own (`storage/snapshot.py`), and a
 # GPU has another digest (`cuda/gpu.py`).
+#
+# Every digest walks the whole state. But the texts that describe it are remembered, each under a key that
+# has all that the text depends on, since with many tensors they take longer to write than those do to read.
+
+MOST_REMEMBERED = 64
+_texts: dict[tuple[bytes, int], tuple[bytes, list[int]]] = {}  # and the order in which each names its tensors
+_forms: dict[tuple[Any, ...], msgspec.Raw] = {}
 
 
-def digest(state: Any, known: Mapping[int, int] | None = None) -> int:
+def digest(state: Any, known: Mapping[int, int] = MappingProxyType({})) -> int:
     """Equal for equal states, whatever their devices, strides and orders of insertion.
 
-    `known` has hashes that are taken on trust, by the `id` of their tensors.
+    `known` has hashes that may be taken on trust, by the `id` of their tensors. Small ones are read anyway.
     """
-    text, tensors = snapshot.flatten(state, canonical=True, real=False)
-    if known:
-        fresh = iter(hash_tensors([tensor for tensor in tensors if id(tensor) not in known]))
-        hashes = [known[id(tensor)] if id(tensor) in known else next(fresh) for tensor in tensors]
-    else:
-        hashes = hash_tensors(tensors)
-    forms = [(_DTYPES[tensor.dtype], tensor.shape) for tensor in tensors]
+    text, tensors = snapshot.flatten(state, canonical=True, real=False, recall=_recall)
+    hashes, left, small_forms = small_tensors.hashes(tensors)
+    for place in left:
+        hashes[place] = known.get(id(tensors[place]))
+    unread = [place for place in left if hashes[place] is None]
+    for place, value in zip(unread, hash_tensors([tensors[place] for place in unread]), strict=True):
+        hashes[place] = value
+    key = small_forms, *((place, tensors[place].dtype, tensors[place].shape) for place in left)
+    if (forms := _forms.get(key)) is None:
+        forms = msgspec.Raw(msgspec.json.encode([(_DTYPES[each.dtype], each.shape) for each in tensors]))
+        _remember(_forms, key, forms)
     return checksum(text, msgspec.json.encode([forms, hashes]))
+
+
+def _recall(part: Any, first: int) -> tuple[bytes, list[Tensor]] | None:
+    if not (outline := small_tensors.outline(part)):
+        return None
+    key, met = (outline[0], first), outline[1]
+    if remembered := _texts.get(key):
+        return remembered[0], [met[place] for place in remembered[1]]
+    text, named = snapshot.flatten(part, canonical=True, real=False, first=first)
+    places = {id(tensor): place for place, tensor in enumerate(met)}
+    if len(places) == len(met):  # or the order would hold only while the same two are one
+        _remember(_texts, key, (text, [places[id(tensor)] for tensor in named]))
+    return text, named
+
+
+def _remember(table: dict[Any, Any], key: Any, value: Any) -> None:
+    if len(table) >= MOST_REMEMBERED:
+        table.clear()
+    table[key] = value
 
 
 def hash_tensors(tensors: list[Tensor]) -> list[int]:

@@ -8,6 +8,7 @@
 #include <Python.h>
 #include <math.h>
 
+#include "_tensors.h"
 #include "_xxh3.h"
 
 #define INLINE __attribute__((target("avx2,fma"), always_inline)) static inline
@@ -31,6 +32,7 @@ typedef struct {
     const float *gradient, *from[MOST_TENSORS];
     float *to[MOST_TENSORS], *old; /* the last gets the weights as they were, unless it is NULL */
     int stores;                    /* or else the results are only hashed */
+    int is_unhashed;               /* only in place. It may then have any length. */
     Py_ssize_t tensors, count;
     uint64_t read[MOST_TENSORS], written[MOST_TENSORS];
 } Job;
@@ -168,6 +170,7 @@ INLINE void work(Job *job) {
         else sgd(rule, runs[0], job->tensors > 1 ? runs[1] : NULL, g, n);
         for (int t = 0; t < job->tensors; t++) {
             if (job->stores) store(job->to[t] + at, runs[t], n, job->from[t] != job->to[t]);
+            if (job->is_unhashed) continue;
             if (is_last) job->written[t] = end_hash(written[t], (char *)runs[t], size, total);
             else add_blocks(written[t], (char *)runs[t], size);
         }
@@ -180,9 +183,24 @@ INLINE void work(Job *job) {
 __attribute__((target("avx2,fma"))) static void work_with_avx2(Job *job) { work(job); }
 __attribute__((target("avx512f,fma"))) static void work_with_avx512(Job *job) { work(job); }
 
+static void do_job(Job *job) { (__builtin_cpu_supports("avx512f") ? work_with_avx512 : work_with_avx2)(job); }
+
+static int read_rule(PyObject *tuple, void *rule) {
+    Rule *r = rule;
+    unsigned long long roots, set_threads;
+    if (!PyArg_ParseTuple(tuple, "ppiKKfffffffff", &r->is_adam, &r->is_complex, &r->lanes, &roots, &set_threads,
+                          &r->penalty, &r->shrink, &r->rate, &r->keep, &r->take, &r->keep_square, &r->take_square,
+                          &r->correction, &r->epsilon))
+        return 0;
+    r->roots = (Roots)(uintptr_t)roots, r->set_threads = (SetThreads)(uintptr_t)set_threads;
+    if (r->lanes > 0 && LINE_VALUES % r->lanes == 0) return 1;
+    return PyErr_Format(PyExc_ValueError, "no vector has that many lanes") != NULL;
+}
+
+static int takes(const Rule *rule, Py_ssize_t tensors) { return rule->is_adam ? tensors == 3 : tensors == 1 || tensors == 2; }
+
 static PyObject *check_and_work(Job *job, const Py_buffer *views, const Py_buffer *old, const Py_buffer *mark) {
-    int sound = job->rule.lanes > 0 && LINE_VALUES % job->rule.lanes == 0 && views[0].len >= LEAST_BYTES;
-    sound &= views[0].len % (sizeof(float) << job->rule.is_complex) == 0;
+    int sound = views[0].len >= LEAST_BYTES && views[0].len % (sizeof(float) << job->rule.is_complex) == 0;
     for (int t = 0; t < job->tensors; t++) {
         const Py_buffer *from = views + 1 + t, *to = from + job->tensors;
         sound &= from->len == views[0].len && to->len == views[0].len && !to->readonly;
@@ -193,7 +211,7 @@ static PyObject *check_and_work(Job *job, const Py_buffer *views, const Py_buffe
     if (!sound) return PyErr_Format(PyExc_ValueError, "these arrays cannot be stepped together");
     job->gradient = views[0].buf, job->count = views[0].len / (Py_ssize_t)sizeof(float);
     PyThreadState *unlocked = job->count >= LEAST_UNLOCKED ? PyEval_SaveThread() : NULL;
-    (__builtin_cpu_supports("avx512f") ? work_with_avx512 : work_with_avx2)(job);
+    do_job(job);
     if (job->old) *(char *)mark->buf = 1;
     if (unlocked) PyEval_RestoreThread(unlocked);
     uint64_t *r = job->read, *w = job->written;
@@ -205,19 +223,13 @@ static PyObject *check_and_work(Job *job, const Py_buffer *views, const Py_buffe
  * and the first byte of `mark` is then set. Call it only if usable() is true. */
 static PyObject *step_or_rehearse(PyObject *arguments, int stores) {
     Job job = {.stores = stores};
-    Rule *r = &job.rule;
-    unsigned long long roots, set_threads;
     PyObject *arrays, *result = NULL;
     Py_buffer views[1 + 2 * MOST_TENSORS], old = {0}, mark = {0};
-    if (!PyArg_ParseTuple(arguments, "(ppiKKfffffffff)fO!|w*w*", &r->is_adam, &r->is_complex, &r->lanes, &roots,
-                          &set_threads, &r->penalty, &r->shrink, &r->rate, &r->keep, &r->take, &r->keep_square,
-                          &r->take_square, &r->correction, &r->epsilon, &job.scale, &PyTuple_Type, &arrays,
-                          &old, &mark))
+    if (!PyArg_ParseTuple(arguments, "O&fO!|w*w*", read_rule, &job.rule, &job.scale, &PyTuple_Type, &arrays, &old, &mark))
         return NULL;
-    r->roots = (Roots)(uintptr_t)roots, r->set_threads = (SetThreads)(uintptr_t)set_threads;
     Py_ssize_t count = PyTuple_GET_SIZE(arrays), held = 0;
     job.tensors = count / 2;
-    if (r->is_adam ? count != 7 : count != 3 && count != 5) {
+    if (count % 2 == 0 || !takes(&job.rule, job.tensors)) {
         PyErr_Format(PyExc_ValueError, "this rule takes another number of arrays");
     } else {
         while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), views + held, PyBUF_SIMPLE)) held++;
@@ -232,6 +244,56 @@ static PyObject *step(PyObject *module, PyObject *arguments) { return step_or_re
 
 /* As step, but nothing is written to the targets, and the sources are always hashed. */
 static PyObject *rehearse(PyObject *module, PyObject *arguments) { return step_or_rehearse(arguments, 0); }
+
+/* The kernel fetches only what lies further on. */
+static inline __attribute__((always_inline)) void fetch_start(const char *bytes, size_t size) {
+    for (size_t at = 0; at < size && at < AHEAD_BYTES; at += sizeof(Line)) __builtin_prefetch(bytes + at);
+}
+
+/* All of the row is looked at before any of it is written. */
+static int step_row(Job *job, ViewOf view_of, const Py_buffer *gradient, PyObject *steps, PyObject *const *written) {
+    View view = {0};
+    int sound = takes(&job->rule, job->tensors);
+    for (int t = 0; sound && t < job->tensors; t++) {
+        sound = view_of(written[t], &view) && is_of(&view, FLOAT, 32) && view.size == (size_t)gradient->len;
+        job->from[t] = job->to[t] = (float *)view.bytes;
+        fetch_start(view.bytes, view.size);
+    }
+    fetch_start(gradient->buf, (size_t)gradient->len);
+    if (!sound || (steps != Py_None && !(view_of(steps, &view) && is_of(&view, FLOAT, 32))))
+        return !PyErr_Occurred() && PyErr_Format(PyExc_ValueError, "these tensors cannot be stepped together");
+    job->gradient = gradient->buf, job->count = gradient->len / (Py_ssize_t)sizeof(float);
+    do_job(job);
+    if (steps != Py_None) *(float *)view.bytes += 1;
+    return 1;
+}
+
+/* step_small(_tensors.view_of, scale, (rules, gradients, counts of steps, weights, *moments)) takes tuples of one
+ * length, of tensors that _tensors.counts has taken. It steps them in place, adds one to each count that is not None,
+ * and hashes nothing. Call it only if usable() is true. */
+static PyObject *step_small(PyObject *module, PyObject *arguments) {
+    enum { RULES, GRADIENTS, STEPS, WRITTEN };
+    Job job = {.stores = 1, .is_unhashed = 1};
+    PyObject *capsule, *columns, *row[WRITTEN + MOST_TENSORS], *last_rule = NULL;
+    if (!PyArg_ParseTuple(arguments, "OfO!", &capsule, &job.scale, &PyTuple_Type, &columns)) return NULL;
+    ViewOf view_of = (ViewOf)PyCapsule_GetPointer(capsule, VIEW_NAME);
+    if (!view_of) return NULL;
+    job.tensors = PyTuple_GET_SIZE(columns) - WRITTEN;
+    if (!are_columns(columns) || job.tensors < 1 || job.tensors > MOST_TENSORS)
+        return PyErr_Format(PyExc_ValueError, "it takes a few tuples of one length");
+    size_t done = 0;
+    for (Py_ssize_t n = 0; n < PyTuple_GET_SIZE(PyTuple_GET_ITEM(columns, 0)); n++) {
+        Py_buffer gradient;
+        for (int at = 0; at < WRITTEN + job.tensors; at++) row[at] = PyTuple_GET_ITEM(PyTuple_GET_ITEM(columns, at), n);
+        if (row[RULES] != last_rule && !read_rule(last_rule = row[RULES], &job.rule)) return NULL;
+        if (PyObject_GetBuffer(row[GRADIENTS], &gradient, PyBUF_SIMPLE)) return NULL;
+        int is_done = step_row(&job, view_of, &gradient, row[STEPS], row + WRITTEN);
+        PyBuffer_Release(&gradient);
+        if (!is_done) return NULL;
+        take_breath(&done, (size_t)(job.count * job.tensors) * sizeof(float));
+    }
+    Py_RETURN_NONE;
+}
 
 __attribute__((target("avx2"))) static void copy_cold(char *to, const char *from, size_t size) {
     size_t at = -(uintptr_t)to % sizeof(Line);
@@ -265,7 +327,8 @@ static PyObject *usable(PyObject *module, PyObject *unused) {
 
 static PyMethodDef methods[] = {
     {"step", step, METH_VARARGS, NULL}, {"rehearse", rehearse, METH_VARARGS, NULL},
-    {"copy", copy, METH_VARARGS, NULL}, {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
+    {"step_small", step_small, METH_VARARGS, NULL}, {"copy", copy, METH_VARARGS, NULL},
+    {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_steps", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__steps(void) { return PyModuleDef_Init(&definition); }

@@ -73,6 +73,7 @@ class Gradients:
             self.places.append(range(self.count, self.count + real.numel()))
             self._placings.append((real.shape, torch.empty(real.shape, device="meta").stride(), self.count))
             self.count = self.padded(self.places[-1]).stop
+        self.bounds = np.array([(place.start, place.stop) for place in self.places], np.int64)
         self.pairs = -(-self.count // 2) if wire_dtype == "bfloat16" and not double else 0
         self.blocks = self.count // int8.VALUES if self._grain > 1 else 0
         self.is_narrow = bool(self.pairs or self.blocks)
@@ -217,9 +218,10 @@ class Gradients:
             flat = self._copy_of(mean)
 
         def read(number: int, start: int, stop: int) -> NDArray[Any]:
-            values = self.places[number][start:stop]
+            place = self.places[number]
             if flat is not None:
-                return flat[values.start : values.stop]
+                return flat[place.start + start : min(place.start + stop, place.stop)]
+            values = place[start:stop]
             self._read(mean, self.padded(values), room := np.empty(len(self.padded(values)), self.dtype))
             return room[: len(values)]
 

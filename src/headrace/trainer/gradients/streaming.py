@@ -156,7 +156,7 @@ class _Pending:
 
     def __init__(self, gradients: Gradients, writer: GradientWriter, sink: GradientSink, mode: Mode) -> None:
         self.writer, self.sink, self.announcer = writer, sink, Announcer(gradients, sink)
-        self.mode = mode
+        self.mode, self.streams = mode, mode is Mode.STREAM
         self.fired = [0] * len(gradients.parameters)
         self.has_fired = False
         self.ready: list[int] = []  # expected to be final, and not written yet
@@ -170,6 +170,7 @@ class GradientStream:
     def __init__(self, gradients: Gradients, new_writer: Callable[[], GradientWriter]) -> None:
         self._gradients, self._new_writer = gradients, new_writer
         self._firings, self._backoff = Firings(len(gradients.parameters)), Backoff()
+        self._bytes = [len(place) * gradients.value_bytes for place in gradients.places]  # on the wire
         self._pending: _Pending | None = None
         self.recorder = Recorder()
         # Hooks may run on other threads. It is reentrant because the sink may call back.
@@ -198,7 +199,7 @@ class GradientStream:
             if (pending := self._pending) is None or pending.discarded:
                 return False
             if pending.ready and pending.writer.finite and not pending.finished:
-                self._stream(pending, [])  # every hook may have run before the slot came
+                self._stream(pending)  # every hook may have run before the slot came
             pending.announcer.announce(pending.writer.landed(wait=False))
             return pending.writer.is_copying()
 
@@ -256,23 +257,23 @@ class GradientStream:
             pending, expected = self._pending, self._firings.expected
             if pending is None or pending.finished or pending.discarded:
                 return
-            pending.fired[number] += 1
+            fired = pending.fired[number] = pending.fired[number] + 1
             is_first, pending.has_fired = not pending.has_fired, True
-            self.recorder.enter("backward")
-            if pending.mode is Mode.PROBE and pending.fired[number] >= expected[number]:
+            if self.recorder.on:
+                self.recorder.enter("backward")
+            if pending.streams and pending.writer.finite:
+                if is_first:  # unused parameters' zeros go with it, so that they hold up no piece
+                    pending.ready += (unused := [n for n, count in enumerate(expected) if count == UNUSED])
+                    pending.ready_bytes += sum(self._bytes[each] for each in unused)
+                if fired == expected[number]:
+                    pending.ready.append(number)
+                    pending.ready_bytes += self._bytes[number]
+                if pending.ready_bytes >= LEAST_BYTES:
+                    self._stream(pending)
+            elif pending.mode is Mode.PROBE and fired >= expected[number]:
                 pending.writer.probe(number)
-            elif pending.mode is Mode.STREAM and pending.writer.finite:
-                # Unused parameters' zeros go with the first gradient, so that they hold up no piece.
-                final = [n for n, count in enumerate(expected) if count == UNUSED] if is_first else []
-                if pending.fired[number] == expected[number]:
-                    final.append(number)
-                self._stream(pending, final)
 
-    def _stream(self, pending: _Pending, final: list[int]) -> None:
-        pending.ready += final
-        pending.ready_bytes += (
-            sum(len(self._gradients.places[n]) for n in final) * self._gradients.value_bytes
-        )
+    def _stream(self, pending: _Pending) -> None:
         if pending.ready_bytes < max(LEAST_BYTES, self._gradients.least_to_send(pending.sent_bytes)):
             return
         with signals.held():  # a handler's `close` would give the slot back while it is being written

@@ -3,6 +3,8 @@
 Only a gradient's content shows whether it has changed. Edits through `.data` or NumPy, and a GradScaler's
 `unscale_`, leave a tensor's version counter as it was, while clipping that scales by 1.0 advances it. So each
 chunk is hashed while it is in cache for the copy, and is hashed again at `step`.
+
+The gradients of small parameters that are neighbours in the vector are joined into one chunk: a *stretch*.
 """
 
 from collections.abc import Iterable, Iterator
@@ -12,9 +14,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core.native.hashing import hash_array, hash_arrays
+from headrace.trainer import small_tensors
 from headrace.trainer.gradients.gradients import Gradients
 
 CHUNK = 1 << 17  # values; they must still be in the core's own cache when they are read for the second time
+SMALL_VALUES = small_tensors.LARGE_BYTES // 4
 CHECK_BYTES = 64 << 20  # at a time, because sparse, narrow and strided gradients are copied to be hashed
 
 
@@ -50,16 +54,17 @@ class HostWriter:
     def __init__(self, gradients: Gradients) -> None:
         self._gradients = gradients
         self._done = [0] * len(gradients.parameters)  # how many of each one's values have been written
-        self._hashes: dict[int, list[int] | None] = {}  # of each one's first chunks; None for no gradient
+        self._hashes: dict[range, list[int] | None] = {}  # of a stretch's first chunks; None for no gradient
         self._seed = gradients.new_seed()
+        self._room = np.empty(CHUNK, gradients.dtype)  # for the stretch that was last joined
         self.finite = True
 
     def probe(self, number: int) -> None:
-        chunks = self._chunks_of(number)
-        self._hashes[number] = None if chunks is None else hash_arrays(chunks)
+        chunks = self._chunks_of(stretch := range(number, number + 1))
+        self._hashes[stretch] = None if chunks is None else hash_arrays(chunks)
 
     def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
-        return self._write(numbers, vector, samples, remember=True)
+        return self._write(sorted(numbers, reverse=True), vector, samples, remember=True)
 
     def landed(self, wait: bool) -> Iterator[range]:
         return iter(())
@@ -77,11 +82,14 @@ class HostWriter:
     def is_unchanged(self) -> bool:
         chunks: list[NDArray[Any]] = []
         expected: list[int] = []
-        for number, hashes in self._hashes.items():
-            now = self._chunks_of(number)
+        for stretch, hashes in self._hashes.items():
+            now = self._chunks_of(stretch)
             if (now is None) != (hashes is None):
                 return False
-            if now and hashes:
+            if now and len(stretch) > 1:  # the next one is joined in the same room
+                if hash_arrays(now) != hashes:
+                    return False
+            elif now and hashes:
                 chunks += now[: len(hashes)]
                 expected += hashes
             if len(chunks) * CHUNK * self._gradients.dtype.itemsize >= CHECK_BYTES:
@@ -93,16 +101,14 @@ class HostWriter:
     def _write(
         self, numbers: Iterable[int], vector: NDArray[Any], samples: int, remember: bool
     ) -> Iterator[range]:
-        gradients, self.finite = self._gradients, True
-        for number in numbers:
-            place, done = gradients.places[number], self._done[number]
-            if done == len(place):
-                continue
-            if (chunks := self._chunks_of(number)) is None:
+        gradients, places, self.finite = self._gradients, self._gradients.places, True
+        for stretch in self._stretches_in(numbers):
+            place, done = range(places[stretch[0]].start, places[stretch[-1]].stop), self._done[stretch[0]]
+            if (chunks := self._chunks_of(stretch)) is None:
                 gradients.values_in(vector)[gradients.entries(place[done:])] = 0
                 if remember:
-                    self._hashes[number] = None
-                self._done[number] = len(place)
+                    self._hashes[stretch] = None
+                self._note_done(stretch, len(place))
                 yield place[done:]
                 continue
             for chunk in chunks[done // CHUNK :]:
@@ -111,12 +117,49 @@ class HostWriter:
                     self.finite = False
                     return
                 if remember:
-                    self._hashes[number] = [*(self._hashes.get(number) or ()), hash_array(chunk)]
-                done = self._done[number] = done + len(chunk)
+                    self._hashes[stretch] = [*(self._hashes.get(stretch) or ()), hash_array(chunk)]
+                self._note_done(stretch, done := done + len(chunk))
                 yield part
 
-    def _chunks_of(self, number: int) -> list[NDArray[Any]] | None:
-        if (grad := self._gradients.dense(number)) is None:
-            return None
-        flat = np.ascontiguousarray(grad.numpy(force=True)).reshape(-1)
-        return [flat[at : at + CHUNK] for at in range(0, len(flat), CHUNK)]
+    def _note_done(self, stretch: range, values: int) -> None:
+        """A stretch of several is written at once, so each of them then has all of its own."""
+        self._done[stretch.start : stretch.stop] = [values] * len(stretch)
+
+    def _stretches_in(self, descending: Iterable[int]) -> Iterator[range]:
+        """Of the parameters that are not done. One that is large or has no gradient is alone in its own."""
+        places, grad_of = self._gradients.places, self._gradients.grad_of
+        start = stop = 0
+        for number in descending:
+            if self._done[number] >= (values := len(places[number])):
+                continue
+            is_small = values < SMALL_VALUES and grad_of(number) is not None
+            if is_small and number == start - 1 and places[stop - 1].stop - places[number].start <= CHUNK:
+                start = number
+                continue
+            if stop:
+                yield range(start, stop)
+            start, stop = (number, number + 1) if is_small else (0, 0)
+            if not is_small:
+                yield range(number, number + 1)
+        if stop:
+            yield range(start, stop)
+
+    def _chunks_of(self, stretch: range) -> list[NDArray[Any]] | None:
+        """None if one of them has no gradient."""
+        flat = self._joined(stretch) if len(stretch) > 1 else self._values_of(stretch[0])
+        return None if flat is None else [flat[at : at + CHUNK] for at in range(0, len(flat), CHUNK)]
+
+    def _joined(self, stretch: range) -> NDArray[Any] | None:
+        gradients, bounds = self._gradients, self._gradients.bounds[stretch.start : stretch.stop]
+        flat = self._room[: bounds[-1, 1] - bounds[0, 0]]
+        if gradients.blocks:  # there are gaps between them
+            flat.fill(0)
+        for at in small_tensors.join(flat, [*map(gradients.grad_of, stretch)], bounds):
+            if (values := self._values_of(stretch[at])) is None:
+                return None
+            flat[slice(*bounds[at] - bounds[0, 0])] = values
+        return flat
+
+    def _values_of(self, number: int) -> NDArray[Any] | None:
+        grad = self._gradients.dense(number)
+        return None if grad is None else np.ascontiguousarray(grad.numpy(force=True)).reshape(-1)

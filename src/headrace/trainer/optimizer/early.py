@@ -162,7 +162,8 @@ class EarlySweep:
         """Without moments, a step in place costs little more than the copy of its result."""
         if not optimizing.only_reads_gradients(self._optimizer):
             return []
-        planned = sweep.plan(self._optimizer, self._gradients.parameters)
+        trained = self._gradients.parameters
+        planned = sweep.plan(self._optimizer, trained, range(len(trained))).large
         return [each for each in planned if each.written[1:] and sweep.is_large(each.written[0])]
 
     def _spares_for(self, swept: Swept) -> list[Tensor]:

@@ -76,7 +76,7 @@ def contents(value: Any, within: tuple[int, ...] = ()) -> Iterator[Any]:
 
 def _is_optimizer(value: Any) -> bool:
     """An object that holds several need not be an `Optimizer`."""
-    return hasattr(type(value), "step") and hasattr(value, "param_groups")
+    return type(value) is not dict and hasattr(type(value), "step") and hasattr(value, "param_groups")
 
 
 def needs_closure(optimizer: Optimizer) -> bool:

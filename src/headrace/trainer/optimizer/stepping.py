@@ -1,6 +1,7 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
 from contextlib import AbstractContextManager, nullcontext
+from itertools import chain, compress
 from typing import Any
 
 import torch
@@ -121,15 +122,15 @@ class Stepping:
         """No `.grad` is set. The optimizer itself steps the parameters that the kernel cannot."""
         optimizer, gradients = self.optimizer, self.gradients
         used = gradients.flags_in(vector).nonzero()[0].tolist()
-        rest, possible = {*used}, sweep.plan(optimizer, gradients.parameters) if self.may_sweep else []
-        if not (planned := [each for each in possible if each.number in rest]):
+        planned = sweep.plan(optimizer, gradients.parameters, used if self.may_sweep else ())
+        if not (numbers := planned.numbers):
             with self._timing_pytorch():
                 guard.step_first([], None)
                 optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
             return
         mean = gradients.piece_reader(vector, self._clip_norm)
         hashed = self._sweep(planned, mean, guard)
-        if rest := rest.difference(each.number for each in planned):
+        if rest := {*used}.difference(numbers):
             stand_ins = {gradients.parameters[number]: gradients.stand_in(number, mean) for number in rest}
             optimizing.step_stand_ins(optimizer, stand_ins)
         vars(optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
@@ -144,39 +145,41 @@ class Stepping:
                 drawing_from(self.generator),
             ):
                 args, kwargs = call = hooks.run_before(optimizer, self.costs)
-            plain = {
-                n: p.grad
-                for n, p in enumerate(trained)
-                if p.grad is not None and sweep.are_plain([p, p.grad])
-            }
+            grads = {n: grad for n, p in enumerate(trained) if (grad := p.grad) is not None}
+            are_plain = sweep.which_are_plain([trained[n] for n in grads], [*grads.values()])
+            plain = dict(compress(grads.items(), are_plain))
             is_usual = len(args) == 1 and not kwargs and optimizing.has_stock_step(optimizer)
-            possible = sweep.plan(optimizer, trained, plain.values()) if is_usual else []
-            planned = [each for each in possible if each.number in plain]
+            planned = sweep.plan(optimizer, trained, plain if is_usual else (), plain.values())
             with self.overflow.watching_step():
                 hashed = self._sweep(planned, sweep.reader_of(plain, vector), guard)
-                for each in planned:
-                    each.written[0].grad = None
+                for number in planned.numbers:
+                    trained[number].grad = None
                 with (
                     nullcontext() if is_usual else drawing_from(self.generator),
                     optimizing.hooks_suspended(optimizer),
                 ):
                     optimizer.step(*args[1:], **kwargs)
-            for each in planned:
-                each.written[0].grad = plain[each.number]
+            for number in planned.numbers:
+                trained[number].grad = plain[number]
             guard.after_step(hashed, hooks.any_after(optimizer))
             with drawing_from(self.generator):
                 hooks.run_after(optimizer, call, self.costs)
 
     def _sweep(
-        self, planned: list[sweep.Swept], mean: MeanReader, guard: StepGuard
+        self, planned: sweep.SweepPlan, mean: MeanReader, guard: StepGuard
     ) -> list[tuple[Tensor, int]]:
-        """Returns the tensors that it has written, with their hashes."""
-        passes = guard.step_first(planned, mean)
+        """Returns the tensors that it has written and hashed, with their hashes."""
+        large, small = planned
+        passes = guard.step_first(large, mean)
         done = {each.swept.number for each in passes}
-        passes += sweep.step_in_place((each for each in planned if each.number not in done), mean)
+        passes += sweep.step_in_place((each for each in large if each.number not in done), mean)
+        for some in small:
+            sweep.step_small(some, mean)
         # So that a graph from before the step raises. PyTorch's fused steps do not count their writes.
-        torch.autograd.graph.increment_version([t for s in planned if not s.is_fused for t in s.written])
-        if counts := [each.steps for each in planned if each.steps is not None]:
+        counted = [each.written for each in large if not each.is_fused]
+        columns = [column for each in small if not each.is_fused for column in each.written]
+        torch.autograd.graph.increment_version([*chain(*counted, *columns)])
+        if counts := [each.steps for each in large if each.steps is not None]:
             torch._foreach_add_(counts, 1)
         return [
             hashed

@@ -8,13 +8,15 @@ and its hooks may hold them. Only the rest, such as the rate and the scheduler, 
 from collections import defaultdict
 from collections.abc import Container, Iterator
 from contextlib import contextmanager
+from itertools import chain
 from typing import Any
 
 import torch
 from torch import Tensor
 
 from headrace.storage import snapshot
-from headrace.trainer.optimizer import optimizing
+from headrace.trainer import small_tensors
+from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.extra_state import ExtraStates
@@ -43,7 +45,7 @@ class AgreedCopy:
     def renew(self, is_owed: bool = False) -> None:
         """With `is_owed`, the weights and moments are left for the step to copy: see `TensorCopies.keep`."""
         tensors = self._take_stock()
-        later = [*self._stepping.gradients.parameters, *self._moment_tensors()]
+        later = chain(self._stepping.gradients.parameters, self._moment_tensors())
         self.tensors.keep(tensors, later if is_owed else ())
 
     def forms(self) -> list[Form]:
@@ -56,8 +58,8 @@ class AgreedCopy:
         self._in_place, self._sparse, self._moments = [], [], None
         self.tensors.drop()
 
-    def _moment_tensors(self) -> list[Tensor]:
-        return [moment for entries in (self._moments or {}).values() for moment in entries.values()]
+    def _moment_tensors(self) -> Iterator[Tensor]:
+        return _values_in(self._moments or {})
 
     def _take_stock(self) -> list[Tensor]:
         """Copies all but the dense tensors, which it returns."""
@@ -69,14 +71,18 @@ class AgreedCopy:
             self._averaged = self._average.updates, self._average.outdated
             tensors += self._average.means
         self._moments = self._plain_moments()
-        self._in_place = [each for each in tensors if each.layout is torch.strided] + self._moment_tensors()
         self._sparse = [(each, each.detach().clone()) for each in tensors if each.layout is not torch.strided]
+        dense = [each for each in tensors if each.layout is torch.strided] if self._sparse else tensors
+        self._in_place = [*dense, *self._moment_tensors()]
         with self._moments_aside():
             self._rest, others = snapshot.flatten(self._stepping.saved(), canonical=False)
         return [*self._in_place, *others]
 
     def copied(self) -> list[tuple[Tensor, Tensor]]:
-        return self.tensors.copies_of(self._in_place)
+        """The large tensors that need not be put back, each with its copy."""
+        large = self.tensors.copies_of(self._in_place)
+        # To put a view back would change the tensor that it is a view of.
+        return large if large and sweep.lie_apart([*{id(t): t for t in self._in_place}.values()]) else []
 
     def put_back(self, but: Container[int] = ()) -> None:
         """The model has the statistics and the extra state once they are reverted."""
@@ -107,8 +113,7 @@ class AgreedCopy:
         ):
             return None
         moments = {parameter: dict(entries) for parameter, entries in optimizer.state.items()}
-        values = (value for entries in moments.values() for value in entries.values())
-        return moments if all(isinstance(v, Tensor) and v.layout is torch.strided for v in values) else None
+        return moments if small_tensors.are_dense([*_values_in(moments)]) else None
 
     @contextmanager
     def _moments_aside(self) -> Iterator[None]:
@@ -121,3 +126,7 @@ class AgreedCopy:
             yield
         finally:
             self._optimizer.state = state
+
+
+def _values_in(moments: dict[Tensor, dict[str, Any]]) -> Iterator[Any]:
+    return chain.from_iterable(map(dict.values, moments.values()))

@@ -5,16 +5,36 @@ of it travels with a gradient.
 """
 
 import copy
-from typing import Any
+from itertools import chain
+from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
+from headrace.trainer import small_tensors
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.state.structure import Structure
 from headrace.trainer.team.tensors import local
+
+AT_A_TIME = 32  # small weights, whose values should stay in the cache
+
+
+class _Stretch(NamedTuple):
+    """Small weights whose means lie end to end, and are moved on as one."""
+
+    weights: list[Tensor]
+    ranges: NDArray[np.int64]
+    means: Tensor
+
+    def values(self) -> Tensor:
+        values = torch.empty_like(self.means)
+        for at in small_tensors.join(values.numpy(), self.weights, self.ranges):
+            values[slice(*self.ranges[at])] = self.weights[at].reshape(-1)
+        return values
 
 
 class WeightAverage:
@@ -35,13 +55,25 @@ class WeightAverage:
         self.means = [
             torch.zeros_like(w, dtype=torch.promote_types(w.dtype, torch.float32)) for w in self._weights
         ]
+        small = [place for place, mean in enumerate(self.means) if _is_small(mean)]
+        self._singles = sorted({*range(len(self.means))} - {*small})
+        self._stretches = [self._joined(small[at : at + AT_A_TIME]) for at in range(0, len(small), AT_A_TIME)]
+
+    def _joined(self, places: list[int]) -> _Stretch:
+        sizes = np.array([self.means[place].numel() for place in places], np.int64)
+        means = torch.zeros(int(sizes.sum()), dtype=torch.float32, device="cpu")
+        for place, part in zip(places, means.split_with_sizes(sizes.tolist()), strict=True):
+            self.means[place] = part.view_as(self.means[place])
+        ranges = np.stack([sizes.cumsum() - sizes, sizes.cumsum()], axis=1)
+        return _Stretch([self._weights[place] for place in places], ranges, means)
 
     @torch.no_grad()
     def update(self) -> None:
         """It is a plain mean until that would be slower, so the untrained weights leave no trace."""
         self.updates, self.outdated = self.updates + 1, None
         share = max(1 - self._decay, 1 / self.updates)
-        for weight, mean in zip(self._weights, self.means, strict=True):
+        singles = ((self._weights[place], self.means[place]) for place in self._singles)
+        for weight, mean in chain(singles, ((each.values(), each.means) for each in self._stretches)):
             # `lerp_` may fuse the product with the sum in some elements only, depending on the threads (P3).
             as_real(mean).add_(torch.sub(as_real(weight), as_real(mean)).mul_(share))
 
@@ -64,6 +96,11 @@ class WeightAverage:
         own = structure.as_saved(self._places)
         places = {at: own[name] for name, at in state["places"].items()}
         return [self.means[places[at]] for at in sorted(places)]
+
+
+def _is_small(mean: Tensor) -> bool:
+    is_plain = type(mean) is Tensor and mean.is_cpu and mean.layout is torch.strided and mean.is_contiguous()
+    return is_plain and mean.dtype is torch.float32 and mean.nbytes < small_tensors.LARGE_BYTES
 
 
 def _weights_by_entry(model: nn.Module, trained: set[Tensor]) -> dict[str, Tensor]:

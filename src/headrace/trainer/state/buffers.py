@@ -92,7 +92,8 @@ class Statistic(Buffer):
 
     @property
     def current(self) -> Tensor:
-        if (tensor := super().current).is_floating_point() and self._whole:
+        tensor = super().current
+        if self._whole and tensor.is_floating_point():
             raise HeadraceError(f"The buffer {self.name} became floating: register it so, as 0.0 and not 0.")
         return tensor
 
@@ -140,13 +141,6 @@ class Statistic(Buffer):
         flat = as_real(self.settled).view(-1)
         bits = SAME_SIZE[flat.element_size()]  # PyTorch cannot index into most unsigned types
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
-
-    def revert(self) -> None:
-        self.home.data.copy_(self.settled)
-        self.replace(self.home)
-
-    def settle(self) -> None:
-        self.settled.copy_(self.present.detach())
 
     def has_changed(self) -> bool:
         return self._wide(self.present).tobytes() != self._wide(self.settled).tobytes()

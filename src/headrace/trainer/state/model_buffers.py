@@ -21,7 +21,8 @@ from torch.nn.utils.spectral_norm import SpectralNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.core.monitoring.measures import Maxima
-from headrace.trainer.cuda import flat
+from headrace.trainer import small_tensors
+from headrace.trainer.cuda import fast, flat
 from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, RunningExtreme, Statistic
 from headrace.trainer.state.bundles import Placed, bundled
 from headrace.trainer.state.normalization import RunningNorm
@@ -61,6 +62,7 @@ class ModelBuffers:
                 self.end += statistic.elements
             else:
                 self._all.append(Buffer(name, module, key, tensor))
+        self._is_far = any(fast.is_on_a_gpu(statistic.home) for statistic in self.statistics)
         self._bundles, self._singles = bundled(placed, narrow)
         saved = {id(entry[3]): Buffer(*entry) for entry in entries if entry[3].layout is not torch.strided}
         self.fixed = [*(each for each in self._all if not isinstance(each, Statistic)), *saved.values()]
@@ -114,15 +116,23 @@ class ModelBuffers:
             extreme.take_records(maxima)
 
     def revert(self) -> None:
-        if are_far := flat.are_far(homes := [statistic.home for statistic in self.statistics]):
-            flat.upload(homes, [statistic.settled for statistic in self.statistics])
+        homes = [statistic.home for statistic in self.statistics]
+        copy = flat.upload if self._is_far and flat.are_far(homes) else self._copy
+        copy(homes, [statistic.settled for statistic in self.statistics])
         for statistic in self.statistics:
-            statistic.replace(statistic.home) if are_far else statistic.revert()
+            statistic.replace(statistic.home)
 
     def settle(self) -> None:
         with _fetched(self.statistics):
-            for buffer in self._all:
+            present = [statistic.present for statistic in self.statistics]
+            self._copy([statistic.settled for statistic in self.statistics], present)
+        for buffer in self._all:
+            if not isinstance(buffer, Statistic):
                 buffer.settle()
+
+    def _copy(self, targets: Sequence[Tensor], sources: Sequence[Tensor]) -> None:
+        for place in range(len(targets)) if self._is_far else small_tensors.copy(targets, sources):
+            targets[place].data.copy_(sources[place].detach())
 
     def first_changed(self) -> Statistic | None:
         with _fetched(self.statistics):

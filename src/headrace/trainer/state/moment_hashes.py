@@ -3,12 +3,12 @@
 The weights' serve only the digest just after the step, since the next gradient comes from the weights. A
 large moment's serves until the next step, as long as its tripwire is unbroken (optimizer/tripwires.py).
 That step hashes the moment as it reads it, so even a fault of the memory is found before it is built on.
+Small tensors are read by every digest.
 """
 
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-import torch
 from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
@@ -16,8 +16,6 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.optimizer.sweep import is_large
 from headrace.trainer.optimizer.tripwires import Tripwire, tripwire_on
-
-LEAST_BYTES = 1 << 12  # counts and other small tensors are always read
 
 
 class Hashed(NamedTuple):
@@ -39,8 +37,8 @@ class MomentHashes:
     def __init__(self, stepping: Stepping) -> None:
         self._optimizer = stepping.optimizer
         self._of_model = {*map(id, stepping.tensors())}  # an optimizer may list these in its state too
-        self._weights = stepping.gradients.parameters
-        self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
+        self._weights = [*filter(is_large, stepping.gradients.parameters)]
+        self.checked: dict[int, int] = {}  # the latest digest's, of the large weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
         self._wired: list[tuple[Tripwire, int]] = []  # each with its hash
         self._scheduler_runs_script = stepping.scheduling.runs_script
@@ -71,7 +69,9 @@ class MomentHashes:
         known |= {id(wire.tensor): value for wire, value in self._wired}
         moments = self._moments()
         note_allocated(each for each in moments if id(each) not in known)
-        self._read_the_rest(known, moments)
+        unknown = [each for each in (*self._weights, *moments) if id(each) not in known]
+        known.update(zip(map(id, unknown), hash_tensors(unknown), strict=True))
+        self.checked = known
         return digest(state, known)
 
     def unread(self) -> list[tuple[Tensor, int]]:
@@ -86,18 +86,12 @@ class MomentHashes:
         """Before they are written to, or when nothing is to be trusted."""
         self._stepped, self._wired, self.checked = [], [], {}
 
-    def _read_the_rest(self, known: dict[int, int], moments: list[Tensor]) -> None:
-        dense = [each for each in self._weights if each.layout is torch.strided]
-        unknown = [each for each in (*dense, *moments) if id(each) not in known]
-        known.update(zip(map(id, unknown), hash_tensors(unknown), strict=True))
-        self.checked = known
-
     def _moments(self) -> list[Tensor]:
         state = getattr(self._optimizer, "state", None)
         return [
             value
-            for entries in (state.values() if isinstance(state, dict) else ())
+            for entries in (map(state.get, self._weights) if isinstance(state, dict) else ())
             for value in (entries.values() if isinstance(entries, dict) else ())
-            if type(value) is Tensor and value.layout is torch.strided and value.nbytes >= LEAST_BYTES
+            if type(value) is Tensor and is_large(value)
             if not (value.is_inference() or id(value) in self._of_model)
         ]

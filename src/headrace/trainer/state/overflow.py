@@ -17,6 +17,7 @@ from torch import Tensor
 from torch.optim import Adam, AdamW, Optimizer
 from torch.utils.weak import WeakIdKeyDictionary
 
+from headrace.trainer import small_tensors
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.team.tensors import local
 
@@ -48,11 +49,11 @@ class OverflowCheck:
 
     def accept(self) -> None:
         """The weights are a snapshot's."""
-        self._accepted = [*map(self._count, self._trained)]
+        self._accepted = self._counts()
         self._has_stepped_over = self._had_stepped_over = self._is_inherited = False
 
     def has_overflowed(self) -> bool:
-        pairs = zip(map(self._count, self._trained), self._accepted, strict=True)
+        pairs = zip(self._counts(), self._accepted, strict=True)
         has_more = self._is_inherited or any(
             now[0] > before[0] or now[1] > before[1] for now, before in pairs
         )
@@ -95,6 +96,12 @@ class OverflowCheck:
     def _note_after(self, optimizer: Optimizer, *_: Any) -> None:
         self._has_stepped_over |= _minus_infinities(optimizing.parameters_of(optimizer)) > self._before_step
 
+    def _counts(self) -> list[tuple[int, int]]:
+        counts = [(0, 0)] * len(self._trained)
+        for place in small_tensors.suspects(self._trained):
+            counts[place] = self._count(self._trained[place])
+        return counts
+
     @torch.no_grad()
     def _count(self, weight: Tensor) -> tuple[int, int]:
         """Its NaNs and its infinities."""
@@ -123,7 +130,8 @@ def _takes_small_steps(optimizer: Optimizer) -> bool:
 
 @torch.no_grad()
 def _minus_infinities(weights: Sequence[Tensor]) -> int:
-    values = [each for each in map(_values_of, weights) if each.is_floating_point()]
+    suspects = (weights[place] for place in small_tensors.suspects(weights))
+    values = [each for each in map(_values_of, suspects) if each.is_floating_point()]
     if not values or torch.stack(torch._foreach_norm(values)).isfinite().all():  # an accelerator waits once
         return 0
     return sum(int(each.isneginf().sum()) for each in values)
@@ -133,9 +141,9 @@ def _not_finite(weight: Tensor) -> int:
     return int((~_values_of(weight).isfinite()).sum())
 
 
-def all_finite(tensor: Tensor) -> bool:
-    values = _values_of(tensor)
-    return bool(values.sum().isfinite() or values.isfinite().all())
+def all_finite(tensors: Sequence[Tensor]) -> bool:
+    suspects = (_values_of(tensors[place]) for place in small_tensors.suspects(tensors))
+    return all(values.sum().isfinite() or values.isfinite().all() for values in suspects)
 
 
 def _values_of(tensor: Tensor) -> Tensor:

@@ -32,13 +32,10 @@ def to_spare(
     copied: list[tuple[Tensor, Tensor]], before: Mapping[int, int], after: Mapping[int, int]
 ) -> dict[int, Spared]:
     """By `id`, as are the hashes from before and after the update."""
-    if not sweep.lie_apart([*{id(tensor): tensor for tensor, _ in copied}.values()]):
-        return {}  # to put a view back would change the tensor that it is a view of
     return {
         id(tensor): Spared(tensor, copy, after[id(tensor)], before[id(tensor)])
         for tensor, copy in copied
-        if id(tensor) in before and id(tensor) in after
-        if sweep.is_large(tensor) and sweep.are_plain([tensor, copy])
+        if id(tensor) in before and id(tensor) in after and sweep.are_plain([tensor, copy])
     }
 
 

@@ -257,7 +257,7 @@ class TorchReplica:
 
     def is_gradient_finite(self) -> bool:
         grads = (parameter.grad for parameter in self._gradients.parameters)
-        return all(all_finite(grad) for grad in grads if grad is not None)
+        return all_finite([grad for grad in grads if grad is not None])
 
     def close(self) -> None:
         self._stream.close()

@@ -15,9 +15,11 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes
 from headrace.core.native.hashing import CHUNK_BYTES
+from headrace.trainer import small_tensors
 from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.optimizer.sweep import PieceCopies, is_large
 from headrace.trainer.optimizer.tripwires import Tripwire, tripwire_on
+from headrace.trainer.small_tensors import SmallCopies
 from headrace.trainer.team.tensors import local
 from headrace.trainer.threads import copy_on_threads
 
@@ -52,6 +54,7 @@ class TensorCopies:
     def __init__(self) -> None:
         self._forms: list[Form] = []
         self._copies: list[Tensor] = []
+        self._small = SmallCopies()  # those of them that are never owed
         self._reserved: dict[Form, list[Tensor]] = defaultdict(list)  # for an accelerator's tensors
         self._crowded: set[torch.device] = set()  # accelerators whose tensors are copied to the host
         self._is_moving = False  # if that was interrupted, a copy may share its tensor's memory
@@ -76,24 +79,36 @@ class TensorCopies:
                 self._reserved[form].append(self._allocate(like, device))
 
     def keep(self, tensors: list[Tensor], later: Iterable[Tensor] = ()) -> None:
-        """Those in `later` are owed. Until their copies are taken, they may be written to only `shielded`."""
-        self._owed, self._in_pieces, self._wires, put_off = {}, {}, [], {*map(id, later)}
+        """Those in `later` may be owed, and until they are copied, may be written to only `shielded`."""
+        self._owed, self._in_pieces, self._wires = {}, {}, []
         tensors = [*map(local, tensors)]
-        forms = [*map(Form.of, tensors)]
-        if forms != self._forms or self._is_moving:
-            self.drop()  # first, so that the old and the new are never held together
-            self._copies = [
-                rooms.pop() if (rooms := self._reserved.get(form)) else self._allocate(each.data, form.device)
-                for each, form in zip(tensors, forms, strict=True)
-            ]
-            self._forms, self._is_moving = forms, False
-            note_allocated(each for each in self._copies if type(each) is Tensor)
-        self._owed = {id(each): (place, each) for place, each in enumerate(tensors) if id(each) in put_off}
-        now = sorted({*range(len(tensors))} - {place for place, _ in self._owed.values()})
+        is_alike = not self._is_moving and self._small.renew(tensors)
+        if not is_alike or any(Form.of(tensors[place]) != self._forms[place] for place in self._small.left):
+            self._make_room(tensors)
+        left = self._small.left
+        put_off = {*map(id, later)} if left else set()
+        self._owed = {id(tensors[at]): (at, tensors[at]) for at in left if id(tensors[at]) in put_off}
+        now = sorted({*left} - {place for place, _ in self._owed.values()})
         _copy([self._copies[place] for place in now], [tensors[place] for place in now])
+
+    def _make_room(self, tensors: list[Tensor]) -> None:
+        self.drop()  # first, so that the old and the new are never held together
+        forms, small = [*map(Form.of, tensors)], SmallCopies(tensors)
+        self._copies = [
+            small.copies[place] if place in small.copies else self._room_for(each, form)
+            for place, (each, form) in enumerate(zip(tensors, forms, strict=True))
+        ]
+        self._forms, self._small, self._is_moving = forms, small, False
+        note_allocated(each for place in small.left if type(each := self._copies[place]) is Tensor)
+
+    def _room_for(self, tensor: Tensor, form: Form) -> Tensor:
+        return (
+            rooms.pop() if (rooms := self._reserved.get(form)) else self._allocate(tensor.data, form.device)
+        )
 
     def drop(self) -> None:
         """The memory is given back, but for what is reserved for an accelerator."""
+        self._small = SmallCopies()
         held, self._forms, self._copies, self._owed = zip(self._forms, self._copies, strict=False), [], [], {}
         for form, room in held:
             if form in self._reserved:
@@ -143,23 +158,26 @@ class TensorCopies:
         self._copy_owed(self._owed.keys() - map(id, but))
 
     def copies_of(self, tensors: list[Tensor]) -> list[tuple[Tensor, Tensor]]:
-        """Each of the first tensors with its copy, unless its form has changed."""
+        """Each large one among the first tensors with its copy, unless its form has changed."""
         self.complete()
         every = zip(tensors, self._copies, self._forms, strict=False)
-        return [(tensor, kept) for tensor, kept, form in every if Form.of(tensor) == form]
+        return [
+            (tensor, kept) for tensor, kept, form in every if is_large(tensor) and Form.of(tensor) == form
+        ]
 
     def put_back(self, tensors: list[Tensor], but: Container[int] = ()) -> list[Tensor]:
-        """Writes the first copies over these tensors, but for some by their `id`.
+        """Writes the first copies over these tensors, but for some large ones, by their `id`.
 
         Returns the other copies, each in memory of its own.
         """
         self.complete()
         tensors = [*map(local, tensors)]
         pairs = [*zip(self._copies, self._forms, strict=True)]
-        for tensor, (kept, form) in zip(tensors, pairs, strict=False):
-            if Form.of(tensor) != form:
-                tensor.data = torch.empty_like(kept, device=form.device)
-        places = [place for place, tensor in enumerate(tensors) if id(tensor) not in but]
+        left = small_tensors.copy(tensors, self._copies[: len(tensors)])
+        for place in left:
+            if Form.of(tensors[place]) != (form := self._forms[place]):
+                tensors[place].data = torch.empty_like(self._copies[place], device=form.device)
+        places = [place for place in left if id(tensors[place]) not in but]
         _copy([tensors[place] for place in places], [self._copies[place] for place in places])
         return [kept.to(form.device, copy=True) for kept, form in pairs[len(tensors) :]]
 
