@@ -8,6 +8,7 @@ The gradients of small parameters that are neighbours in the vector are joined i
 """
 
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from typing import Any, Protocol
 
 import numpy as np
@@ -56,7 +57,6 @@ class HostWriter:
         self._done = [0] * len(gradients.parameters)  # how many of each one's values have been written
         self._hashes: dict[range, list[int] | None] = {}  # of a stretch's first chunks; None for no gradient
         self._seed = gradients.new_seed()
-        self._room = np.empty(CHUNK, gradients.dtype)  # for the stretch that was last joined
         self.finite = True
 
     def probe(self, number: int) -> None:
@@ -148,6 +148,11 @@ class HostWriter:
         """None if one of them has no gradient."""
         flat = self._joined(stretch) if len(stretch) > 1 else self._values_of(stretch[0])
         return None if flat is None else [flat[at : at + CHUNK] for at in range(0, len(flat), CHUNK)]
+
+    @cached_property
+    def _room(self) -> NDArray[Any]:
+        """For the stretch that was last joined."""
+        return np.empty(CHUNK, self._gradients.dtype)
 
     def _joined(self, stretch: range) -> NDArray[Any] | None:
         gradients, bounds = self._gradients, self._gradients.bounds[stretch.start : stretch.stop]
