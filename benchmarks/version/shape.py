@@ -2,6 +2,7 @@
 
 from headrace.core import layout
 from headrace.feeder import sender
+from headrace.keeper.flow import admission
 from headrace.protocol.run import membership
 from headrace.stager import control, metrics, stager
 
@@ -12,6 +13,8 @@ GROW_WITH_THE_RUN = (
     (stager, "EVENT_BATCHES_PER_S"),
     (metrics, "METRICS_PER_S"),
     (control, "MANY_ROWS"),
+    (admission, "MIXING_TRAINERS"),
+    (sender, "DIRECT_FROM_FEEDERS"),
 )
 
 

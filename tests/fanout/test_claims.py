@@ -182,6 +182,17 @@ def test_the_rank_copies_at_the_highest_rate_and_each_run_takes_its_own_prefix()
         assert all(fates[step] == {"sent": 2 * kept, "keep_rate": 2 * (SAMPLES - kept)} for step in range(19))
 
 
+@pytest.mark.parametrize("thinning", [0, 1])
+def test_a_run_whose_feeder_thins_costs_the_other_nothing(thinning):
+    node = Node(0)
+    runs = [node.attach(), node.attach()]
+    runs[thinning].feeder._backlog.wanted_chance = lambda _: 0.25
+    node.advance(10)
+    for run, fates in zip(runs, node.finish(), strict=True):
+        due = {"sent": 12, "thinned": 36} if run is runs[thinning] else {"sent": 2 * SAMPLES}
+        assert all(fates[step] == due for step in range(9))
+
+
 @pytest.mark.parametrize("laggard", [0, 1, 2])
 @pytest.mark.parametrize("fault", ["sends", "files", "both", "both, and no news for an heir"])
 def test_a_run_that_lags_costs_the_others_nothing_and_its_own_records_say_so(laggard, fault):

@@ -50,7 +50,7 @@ class FeederAssignment(Message):
     atlas: bytes | None = b""  # see keeper/flow/atlas.py; None as for `layout`
     marks: tuple[LendingMark, ...] = ()
     burst_bytes: Amount = 0.0  # the mean of those in the feeders' reports
-    overload_rate: Amount = 0.0  # the keep rate that training can use, once an overload is proved; or else 0
+    overload_rate: Amount = 0.0  # the keep rate that training can use, while stagers thin their stock; or 0
 
 
 class FeederReport(Struct, array_like=True, gc=False):

@@ -97,6 +97,13 @@ class Admission:
         return min(self.throttle.rate, self._horizon.rate)
 
     @property
+    def _overload_rate(self) -> float:
+        """Feeders thin only while stagers do: not in a drain, nor while the trainers' pace is unknown."""
+        is_running = self._commit_log.pointer.phase is self._steered_in is Phase.RUNNING
+        is_thinning = is_running and self._horizon.stocking.limit_s and self.stocks.intakes
+        return self._horizon.rate if is_thinning else 0.0
+
+    @property
     def feeders(self) -> int:
         """With those that have yet to find this leader."""
         return len(self._heard_at)
@@ -200,7 +207,7 @@ class Admission:
                 atlas=self._atlas.atlas,
                 marks=tuple(self._atlas.marks),
                 burst_bytes=self._feeder_burst_bytes,
-                overload_rate=self._horizon.rate if self._horizon.rate < 1 else 0.0,
+                overload_rate=self._overload_rate,
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]
