@@ -9,8 +9,8 @@ from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.stored.records import CommitPointer
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.election import KeeperTicked, LeadStore, StepDown
-from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers, PeersTicked
-from headrace.protocol.log.swap import ReadStore, SwapEnded
+from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Learn, Peers, PeersTicked
+from headrace.protocol.log.swap import ReadStore, StoreRead, SwapEnded
 from headrace.transport.loop import Loop
 from tests.protocol.test_election import LAST_HEARD, Standby
 
@@ -68,6 +68,20 @@ def test_a_leader_that_was_found_slow_leaves_its_successor_alone_for_longer_in_a
         if ReadStore in deposed.step(KeeperTicked(False, False, True), now):
             break
     assert round(now) == 21
+
+
+@pytest.mark.parametrize(
+    ("slow_s", "busy_s", "is_replaced"), [(3, 0.002, True), (3, 0.16, False), (8, 0.16, True)]
+)
+def test_a_large_runs_leader_is_replaced_only_if_it_stays_slow(slow_s, busy_s, is_replaced):
+    standby, throttled, bids = Standby(), {0}, False
+    standby.step(StoreRead(None))
+    standby.peers.step(Learn(LAST_HEARD), 0.3)
+    for now in hear(standby.peers, 12, throttled, 0, leads=(LAST_HEARD, LeaderReach(busy_s=busy_s))):
+        if now > 1 + slow_s:
+            throttled.clear()
+        bids |= ReadStore in standby.step(KeeperTicked(False, False, True), now)
+    assert bids == is_replaced
 
 
 @pytest.mark.parametrize("was_deaf", [False, True])

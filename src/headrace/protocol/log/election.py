@@ -14,8 +14,9 @@ standby; it says that it cannot commit; or it takes no calls. Trainers count for
 keepers who each reach only one of the two do not take turns, and commit nothing. Likewise, the latest
 version counts for more than the number of trainers, or than a leader's speed.
 
-A leader that a majority find slow is replaced as well, and so is etcd's (slow_keepers.py). In case leading is
-what makes a keeper slow, each such change puts the next off for twice as long.
+A leader that a majority find slow is replaced as well, and so is etcd's (slow_keepers.py). In a large run it
+must first have been slow for some seconds. In case leading is what makes a keeper slow, each such change puts
+the next off for twice as long.
 
 No keeper leads from an etcd that lacks what a keeper's disk has, or what a live process was told. A leader
 that hears of such a thing steps down, since it has either been replaced or begun from old disks.
@@ -66,6 +67,7 @@ STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
 UNFIT_S = 120.0  # after leading without reaching the trainers, before callers or slowness are a reason again
 FIRST_RESPITE_S, LONGEST_RESPITE_S = 2.0, 3600.0
 RESPITE_MARGIN = 1000  # times the leader's `busy_s`, since a change costs a large run seconds
+PROOF_MARGIN = 30  # likewise: for how long it must have been slow, or a passing storm would cost that too
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
@@ -247,6 +249,7 @@ class Election:
         self._respite, self._store_respite = Respite(), Respite()
         self._slow_term: int | None = None  # the current one, if we have found its leader slow
         self._busy_s = 0.0  # as that leader gave it
+        self._slow_for_s, self._minded_at = 0.0, now  # the time in which it was slow, less that in which not
 
     def step(self, event: ElectionEvent, now: float) -> list[ElectionEffect]:
         match self.phase, event:
@@ -326,8 +329,10 @@ class Election:
     def _mind_the_slow(self, store_leader: int | None, now: float) -> list[ElectionEffect]:
         pointer, slow = self._peers.pointer, self._peers.slow(now)
         if self._slow_term not in (None, pointer.term):
-            self._slow_term = None
+            self._slow_term, self._slow_for_s = None, 0.0
             self._respite.begin(now, RESPITE_MARGIN * self._busy_s)
+        passed_s, self._minded_at = now - self._minded_at, now
+        self._slow_for_s = max(0.0, self._slow_for_s + (passed_s if slow == pointer.keeper else -passed_s))
         if slow == pointer.keeper and self._slow_term is None:
             self._slow_term, self._busy_s = pointer.term, self._peers.leaders_reach(now).busy_s
             return [
@@ -400,6 +405,7 @@ class Election:
         if self._knocks >= (pointer.term, MOST_KNOCKS) and pointer.phase is not Phase.CLOSED:
             return True
         is_slow = self._slow_term == pointer.term and self._peers.slow(now) == pointer.keeper
+        is_slow &= self._slow_for_s >= PROOF_MARGIN * reach.busy_s
         is_slow &= now - self._unfit_at > UNFIT_S  # or we would do worse
         if is_slow and now >= self._respite.until and pointer.phase in (Phase.RUNNING, Phase.DRAINING):
             return True
