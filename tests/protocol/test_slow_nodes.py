@@ -181,3 +181,11 @@ def test_one_that_a_large_grid_finds_slow_while_the_sum_may_finish_goes_down_onc
         assert not slow.relieved
     slow.judge(statuses, members, ROUND_S, 0.65, is_held_up=not is_decided)
     assert slow.sidelined == ({1} if is_decided else set())
+
+
+def test_a_hiccup_is_charged_once_though_one_of_its_slices_is_first_seen_at_the_decision():
+    slow, members = SlowNodes(0.0), range(1, 9)
+    for now, late_s, is_held_up in (0.2, 0.15, True), (0.25, 0.16, False):
+        statuses = [status(me, transits=((8 - me % 2, 0.002), *[(1, late_s)] * (me > 4))) for me in members]
+        slow.judge(statuses, members, ROUND_S, now, is_held_up)
+    assert not slow.relieved

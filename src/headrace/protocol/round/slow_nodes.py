@@ -213,11 +213,9 @@ class SlowNodes:
             others_s = min(late_s[others[few - 1]], limit_s) if len(others) >= few else 0.0
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
             allowance = share if stager in self.relieved else ALLOWANCE
-            own_s = late_s.get(stager, 0.0)
-            if is_held_up:  # one hiccup delays several slices, and is charged once
-                own_s, record.late_s = max(0.0, own_s - record.late_s), max(own_s, record.late_s)
-            else:
-                record.late_s = 0.0
+            # One hiccup delays several slices, and is charged once, though some show only at the decision.
+            own_s = max(0.0, late_s.get(stager, 0.0) - record.late_s)
+            record.late_s = record.late_s + own_s if is_held_up else 0.0
             cost_s = max(own_s, waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
             if stager in self._silent_in and record.relieved.began_at == judged_before:
                 cost_s = 0.0  # the pause that has just relieved it does not sideline it too
