@@ -102,6 +102,6 @@ Three simulator tests then failed. The first guess, that the leader no longer sa
 
 Where slices usually take over 3% of the compute time, rows now send about as many reports as in the first step [reasoned]. That was not timed.
 Sending transits with word of a result was considered. It would add no report, but show only the holders' links.
-One thing was seen and left: after an outage, skipping takes the whole outage for the gap between versions, so up to six heartbeats are still skipped when the next version is late (N235). `patches/usual-gap-after-a-standstill.patch`, for 9487771f, mends that. It moves every large seed, and [breaks one story](stolen-time.md#the-second-race).
+One thing was seen and left: after an outage, skipping takes the whole outage for the gap between versions, so up to six heartbeats are still skipped when the next version is late (N235). That has [since been mended](bugs/bug-n235-standstill-is-taken-for-the-usual-gap.md).
 
 The new timing also moved two tests of `tests/simulator/test_fair_over_time.py` out of their bounds. Both showed older faults: see [a mild overload](mild-overload.md).

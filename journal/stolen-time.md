@@ -86,7 +86,7 @@ The rule was written after G had run on these seeds, and nothing in it was fitte
 
 Two frozen cases ran once with the rule, and not again without it. `thin_512_pause_2` kept 0.851 of a plain loop's pace (0.858 when last run; target 0.76). `percent_512_1m` kept 0.964 of the pace of 8 calm nodes (0.929; target 0.92).
 
-**N235 stays open.** B gains no pace, and it moves every seed with more than four stagers. With it, `test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up[2]` has five contributors for six. We did not trace that.
+**N235** was [mended later](bugs/bug-n235-standstill-is-taken-for-the-usual-gap.md). B gains no pace, and it moves every seed with more than four stagers.
 
 ## The lossy link (N84)
 

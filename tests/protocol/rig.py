@@ -16,6 +16,7 @@ from headrace.protocol.effects import Propose, Then
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.coordinator import Coordinator, OrphanReported, OrphanSettled, Review
 from headrace.protocol.round.round import Reported
+from headrace.protocol.run.membership import LARGE_GRID, Seen
 
 STATE, COMPUTE_S = 7, 0.5
 
@@ -58,6 +59,7 @@ def sealed(stager: int, **fields: Any) -> Status:
 class Leader:
     def __init__(self, stagers: int, elements: int = 100, recorded_state: int = STATE) -> None:
         self.now, self.silent, self.proposed = 0.0, set[int](), []
+        self.unanswering = set[int]()  # for less than the patience
         self._numbers = count(1)
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
         self.commit_log = SimpleNamespace(
@@ -69,13 +71,13 @@ class Leader:
             version=0,
         )
         self._membership = SimpleNamespace(
-            seen={
-                member.id: SimpleNamespace(status=None, member=member, node=member.node) for member in members
-            },
+            seen={member.id: Seen(member, 0.0) for member in members},
             members={member.id for member in members},
             suspected=lambda now: set(self.silent),
             silent=lambda now, at_least_s=0: set() if at_least_s else set(self.silent),  # none for long
             fallen_silent=lambda *_: set(self.silent),
+            unanswering=lambda *_: set(self.unanswering),
+            is_large=stagers > LARGE_GRID,
             are_gone=lambda *_: True,
             answering=lambda now: self.rounds.statuses(),
             staffed_nodes=lambda: {member.node for member in members},

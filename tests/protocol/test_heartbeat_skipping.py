@@ -33,6 +33,15 @@ def test_every_heartbeat_is_sent_again_once_a_version_is_late():
     assert sent[10] - sent[0] == pytest.approx(10 * HEARTBEAT_S)
 
 
+def test_a_version_is_late_just_as_soon_after_a_standstill():
+    membership = SimpleNamespace(seen=dict.fromkeys(range(512)), heartbeat_s=HEARTBEAT_S, needy=set())
+    skipping = HeartbeatSkipping(0.0)
+    for decided_at in GAP_S, 2 * GAP_S, 60.0:
+        tick = LeaderTicked((), decided_at, all_take_part=True)
+        skipping.can_skip(membership, tick, decided_at, decided_at)
+    assert not skipping.can_skip(membership, tick, 61.0, 61.0)
+
+
 @pytest.mark.parametrize(("stagers", "suspected"), [(LARGE_GRID, ()), (512, (7,))])
 def test_a_small_grid_or_one_with_a_suspected_member_misses_none(stagers, suspected):
     assert len(heartbeats(stagers, 10, suspected)) == 63

@@ -194,6 +194,32 @@ def test_where_heartbeats_are_rare_one_pause_makes_the_leader_alert_and_many_sta
     assert vigilance.haste == 1
 
 
+@pytest.mark.parametrize(("sound_silence_s", "pulse_s"), [(0.0, 0.02), (0.06, 0.06), (0.3, 0.0)])
+def test_pulses_are_no_quicker_than_sound_stagers_can_keep_up_with(sound_silence_s, pulse_s):
+    vigilance = Vigilance(0.0)
+    vigilance.note({1}, {1}, 0.0, worth=4)
+    assert vigilance.pulse_s(1.0, 0.0, sound_silence_s) == pulse_s
+
+
+def test_links_that_go_down_do_not_show_that_the_leader_hears_anybody():
+    leader = Leader(range(1, 73))
+    leader.membership.step(StatusesHeard([], hung_up=(1, 2)), 5.0)
+    assert leader.membership.silent(5.0) == {1, 2}
+    assert leader.membership.hearing._heard_at == 0.0
+
+
+def test_a_restarted_stager_joins_only_once_the_plan_can_do_without_its_silent_namesake():
+    leader = Leader()
+    membership = leader.membership
+    while 3 not in membership.silent(leader.now):
+        leader.heartbeat()
+        leader.hears(0.001, 1, 2)
+    membership._newcomers[4] = Member(4, "node-3", "", "")
+    assert not membership._admit({3}, leader.now)
+    membership._admit((), leader.now)
+    assert set(membership.members) == {1, 2, 4}
+
+
 def test_one_lossy_link_does_not_end_the_leaders_alertness():
     vigilance = Vigilance(0.0)
     for paused in {1}, {2}, {3}:

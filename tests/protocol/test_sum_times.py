@@ -55,6 +55,27 @@ def test_those_that_seem_silent_behind_a_redo_do_not_each_begin_another():
     assert leader.rounds.plan_for(0).attempt == attempt + 1
 
 
+def test_a_round_in_which_nothing_has_been_timed_gives_up_ever_more_silent_stagers_at_once():
+    leader, attempts = Leader(72), set()
+    leader.at(0.0, *(computing(stager, 2.0) for stager in range(1, 73)))
+    for number in range(1, 31):
+        leader.silent = set(range(1, number + 1))
+        leader.at(0.02 * number)
+        attempts.add(leader.rounds.plan_for(0).attempt)
+    assert len(attempts) <= 6
+    assert leader.at(1.5)[1] == [*range(31, 73)]
+
+
+@pytest.mark.parametrize("relieved", [(), range(1, 73)], ids=["others can own them", "nobody else can"])
+def test_a_mute_owners_slices_move_with_the_plan_that_leaves_its_gradient_out(relieved):
+    leader = Leader(72, LARGE)
+    leader.rounds.slow_nodes.catching_up = set(relieved)
+    leader.at(0.0, *map(computing, range(1, 73)))
+    leader.at(0.5, *map(sealed, range(2, 73)))
+    assert leader.at(1.5) == ("SUMMING", [*range(2, 73)])
+    assert (1 in leader.rounds.needed) == bool(relieved)
+
+
 @pytest.mark.parametrize(("lasts_s", "is_given_up"), [(0.1, False), (0.21, True)])
 def test_a_silence_at_a_rounds_end_is_borne_for_as_long_as_a_redo_takes(lasts_s, is_given_up):
     leader = Leader(32, LARGE)

@@ -156,6 +156,17 @@ class Broadcaster(Receiver):
                 self._on_metrics(message.writer, message.metrics)
 
     def on_down(self, link: Link) -> None:
+        """Where a whole row has died, nobody is left to tell of its other members."""
+        relay = self._relay_on.get(link, 0)
+        was_answering = relay in self.relays
+        self._forget(link)
+        if was_answering:
+            rows = ([member.id for member in group] for group in self._rounds.layout.groups)
+            row = next((row for row in rows if relay in row), [])
+            is_reached = any(member in self.relays for member in row)
+            self._on_statuses(GroupReport([], hung_up=(relay,) if is_reached else tuple(row)))
+
+    def _forget(self, link: Link) -> None:
         if relay := self._relay_on.pop(link, None):
             del self.links[relay]
             self.relays.forget(relay)
@@ -327,7 +338,7 @@ class Broadcaster(Receiver):
         for relay in sorted(relays):
             link = self.links[relay]
             link.close()
-            self.on_down(link)
+            self._forget(link)
 
     def _send(self, link: Link, assignment: Assignment) -> None:
         if link.backlog < MAX_BACKLOG_BYTES:

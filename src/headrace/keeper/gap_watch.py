@@ -40,7 +40,8 @@ class GapWatch:
         self._asleep_s = now - self._clock()
         seen, needed = self._membership.seen, self._needed
         self._needed = self._rounds.needed
-        if lost := [seen[each] for each in self._rounds.suspected if each in needed and each in seen]:
+        given_up = self._rounds.suspected.union(self._rounds.mute.since)
+        if lost := [seen[each] for each in given_up if each in needed and each in seen]:
             silent_s = self._clock() - min(each.answered_at for each in lost)
             self._gaps.note_silence([each.member.name for each in lost], silent_s)
         if self._gaps.is_overdue(self._asleep_s - asleep_s, now):

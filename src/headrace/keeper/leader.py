@@ -384,11 +384,12 @@ class Leader:
             self._step_rounds(holding)
         if report.row:  # first, so that statuses which it has too do not outdate its offer
             self._step_rounds(report.row)
-        if report.accused:  # or what they said before they fell silent would later be taken for an answer
-            self._step_rounds(Unpack(report.accused))
-        if report.statuses or report.accused:
-            self._step_membership(StatusesHeard(report.statuses, report.accused))
-        if report.accused:
+        silent = report.accused + report.hung_up
+        if silent:  # or what they said before they fell silent would later be taken for an answer
+            self._step_rounds(Unpack(silent))
+        if report.statuses or silent:
+            self._step_membership(StatusesHeard(report.statuses, report.accused, report.hung_up))
+        if silent:
             self._step_rounds_and_announce(Review(self._is_frozen))
 
     def _unpack(self) -> None:
@@ -466,7 +467,7 @@ class Leader:
             self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
             urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
-            LeaderTicked(rounds.needed, rounds.decided_at, not rounds.suspected, rounds.times.cycle_s)
+            LeaderTicked(rounds.needed, rounds.decided_at, rounds.all_take_part(now), rounds.times.cycle_s)
         )
         if heartbeat or urgent:
             self._announce()

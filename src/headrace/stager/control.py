@@ -68,6 +68,7 @@ class GroupRelay(Receiver):
         self._mates: dict[int, Member] = {}
         self._links: dict[int, Link] = {}
         self._epochs: dict[Link, int] = {}  # the layout that each mate has been sent
+        self._answering: set[Link] = set()  # a call that fails may show only a cut between the two of us
         self._dialled_at: dict[int, float] = {}
         self._latest: dict[int, Status] = {}
         self._unsent: dict[int, Status] = {}
@@ -86,6 +87,7 @@ class GroupRelay(Receiver):
             case Assignment() if link is self.keeper and self._row and message.epoch == self._layout.epoch:
                 self._pass_down(message)
             case Status() | EventBatches() | Trace():
+                self._answering.add(link)
                 self.pass_up(message)
             case StagerPulse(mate) if mate in self._mates:
                 self.pulses.hear(mate)
@@ -94,7 +96,11 @@ class GroupRelay(Receiver):
         if link is self.keeper:
             return self.close()
         self._epochs.pop(link, None)
+        gone = tuple(mate for mate, other in self._links.items() if other is link)
         self._links = {mate: other for mate, other in self._links.items() if other is not link}
+        if link in self._answering and not self.closed:
+            self._flush(hung_up=gone)
+        self._answering.discard(link)
 
     def close(self) -> None:
         if not self.closed:
@@ -209,13 +215,13 @@ class GroupRelay(Receiver):
             for other in statuses
         )
 
-    def _flush(self, accused: tuple[int, ...] = ()) -> None:
-        if (self._unsent or accused) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+    def _flush(self, accused: tuple[int, ...] = (), hung_up: tuple[int, ...] = ()) -> None:
+        if (self._unsent or accused or hung_up) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
             report = GroupReport(list(self._unsent.values()))
             if self._unsent and self.assignment and self._packs:
                 latest = [self._latest[member] for member in self._row if member in self._latest]
                 report = self._packer.pack(report.statuses, latest, self.assignment)
-            report.accused, report.holdings = accused, tuple(self._holdings)
+            report.accused, report.hung_up, report.holdings = accused, hung_up, tuple(self._holdings)
             if self._event_batches and not self._is_pressing:
                 report.event_batches, self._event_batches = tuple(self._event_batches), []
             self.keeper.send(report)
@@ -235,6 +241,7 @@ class GroupRelay(Receiver):
         for mate in [mate for mate in self._links if mate not in self._mates]:
             link = self._links.pop(mate)
             self._epochs.pop(link, None)
+            self._answering.discard(link)
             link.close()
 
     def _pass_down(self, assignment: Assignment) -> None:

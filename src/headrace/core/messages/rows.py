@@ -125,3 +125,4 @@ class GroupReport(Message):
     row: PackedRow | None = None
     event_batches: tuple[EventBatches, ...] = ()
     holdings: tuple[ResultHeld, ...] = ()
+    hung_up: tuple[int, ...] = ()  # the members whose links have gone down since `statuses`, as at a death

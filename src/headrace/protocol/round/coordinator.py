@@ -33,6 +33,7 @@ from headrace.protocol.round.annotation import annotate
 from headrace.protocol.round.checkers import Checkers
 from headrace.protocol.round.disputes import Disputes
 from headrace.protocol.round.first_answers import FirstAnswers
+from headrace.protocol.round.mute_owners import MuteOwners
 from headrace.protocol.round.reach import find_cut
 from headrace.protocol.round.round import (
     Event,
@@ -185,6 +186,7 @@ class Coordinator:
         self.routes: Routes | None = None
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
+        self.mute = MuteOwners()
         self._quarantined: set[int] = set()
         self.decided_at = self._judge_at = now
         self.first_answers = FirstAnswers(now)
@@ -246,6 +248,11 @@ class Coordinator:
             return now - self.decided_at
         vote = self.vote
         return 0.0 if vote.state or vote.awaited_since is None else now - vote.awaited_since
+
+    def all_take_part(self, now: float) -> bool:
+        """False also while some stager may have paused, which only a heartbeat can tell."""
+        is_anybody_missed = self.round.unannounced and now > self.decided_at + self.round.compute_s / 2
+        return not (self.suspected or self.mute.since or is_anybody_missed)
 
     @property
     def cutoff(self) -> bool:
@@ -419,7 +426,24 @@ class Coordinator:
             rows_are_whole=not self._quarantine.lately(now),
             sidelined=sidelined,
         )
-        return self._step_round(survey, now)
+        was_summing = self.round.phase is RoundPhase.SUMMING
+        effects = self._step_round(survey, now)
+        if not was_summing and membership.is_large and (mute := self._find_mute(now)):
+            self.relieved = self.relieved | mute
+            self.routes = Routes(self.layout, self.suspected, self.relieved)
+            effects += self._step_round(PlanFailed(), now, "an owner is mute") + self._survey(frozen, now)
+        return effects
+
+    def _find_mute(self, now: float) -> set[int]:
+        """Among the owners, if the round has just closed without their gradients."""
+        planned, membership = self.round.planned, self._membership
+        if self.round.phase is not RoundPhase.SUMMING or planned is None or self.routes is None:
+            return set()
+        quiet = membership.unanswering(now, self._waiting.grace_s + membership.answer_s)
+        if planned.at == now:  # the sum begins again anyway, so a weaker sign will do
+            quiet |= self.round.overdue(now)
+        # One that is relieved still owns slices if all its row is.
+        return self.mute.add(quiet.difference(planned.partials.values(), self.relieved), self.routes, now)
 
     def _sum_up(self, left_out: set[int]) -> tuple[list[RowOffer], RowOffer]:
         """The rows, and the sidelined. Those count if nobody else has a gradient, or a drain needs them."""
@@ -571,7 +595,7 @@ class Coordinator:
         kept_out = self._quarantined & membership.seen.keys() if is_held else set()
         self._quarantined = self._quarantine.at(now, self.version, membership) | kept_out
         suspected = membership.suspected(now).union(self._quarantined, still_out)
-        relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
+        relieved = self.slow_nodes.relieved.union(self.slow_nodes.catching_up, self.mute.since)
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
@@ -597,6 +621,7 @@ class Coordinator:
         if is_due := self.is_pacing_due(now):
             self.times.pace_batches(self.statuses(), now)
         self.decided_at = now
+        self.mute.review(self._membership.seen)
         self.slow_nodes.note_left_out(self.suspected, len(self._membership.seen), self._membership.patience_s)
         self._open()
         effects: list[CoordinatorEffect] = [TracePhase(self.round.phase.name)]

@@ -57,7 +57,7 @@ class RoundDeadline:
         self._missing_rounds: list[Status] = []  # of the stagers with such a trainer
         self._usual_due_at: float | None = None
         self._usual: Callable[[list[float]], float] = statistics.median_high
-        self._grace_s = least_grace_s
+        self.grace_s = least_grace_s
         self._spread_s = 0.0  # how long after the usual due time a round ends anyway
         self._gradient_s = 0.0  # the wait that one gradient is worth
         self._first_at = self._latest_at = 0.0  # of the gradients
@@ -86,8 +86,12 @@ class RoundDeadline:
     def left_s(self, now: float) -> float | None:
         if self._usual_due_at is None or self._is_extending:
             return None
-        left_s = self._usual_due_at + min(self._grace_s, self._spread_s + self._gradient_s) - now
+        left_s = self._usual_due_at + min(self.grace_s, self._spread_s + self._gradient_s) - now
         return max(0.0, left_s) if left_s > 0 or self.submitted else None
+
+    def overdue(self, now: float) -> list[int]:
+        """The open partial sums that should have come by now, even with their slips."""
+        return [partial for partial, at in self._comes_at.items() if at < now]
 
     def extended_for(self, at_least_s: float, now: float) -> list[int]:
         is_held = self._is_extending and self.submitted and now - self._first_at > at_least_s
@@ -101,7 +105,7 @@ class RoundDeadline:
 
     def is_stale(self, planned: Planned, now: float) -> bool:
         is_heavy = any(now < until for until in self._heavy.awaited_until.values())
-        return now - planned.at > 2 * (self.compute_s + self._grace_s) and not is_heavy
+        return now - planned.at > 2 * (self.compute_s + self.grace_s) and not is_heavy
 
     def end(self, now: float) -> None:
         self._history.extensions.note_used(self._base, self._extended_s.keys(), now)
@@ -138,9 +142,9 @@ class RoundDeadline:
         least_s = max(
             self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey.routes), self.compute_s)
         )
-        self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
+        self.grace_s = max(least_s, GRACE_SHARE * self.compute_s)
         if is_news:
-            self._heavy.hear(candidates.open, self._grace_s, now)
+            self._heavy.hear(candidates.open, self.grace_s, now)
         heavy_at = [self._due_at[p] for p in self._heavy.awaited_until if p in candidates.stagers]
         self._usual_due_at = None if self._median_due_at is None else max([self._median_due_at, *heavy_at])
         trainers = max(1, candidates.trainers + candidates.unannounced)
@@ -179,7 +183,7 @@ class RoundDeadline:
         now: float,
     ) -> set[int]:
         """The partial sums that the plan should name, if the round does not close now."""
-        latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
+        latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self.grace_s
         late = []
         if max(self._comes_at.values(), default=latest_at) > latest_at:
             late = [partial for partial in self._comes_at if self._due_at[partial] > latest_at]
@@ -241,9 +245,9 @@ class RoundDeadline:
         if not self.submitted:
             return float("inf")
         # I11: a deadline extension counts from the first gradient, as the round may have opened long before.
-        if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
+        if extension_s and now < (until := self._first_at + extension_s + self.grace_s):
             return until
-        longest_s = self.compute_s + self._grace_s
+        longest_s = self.compute_s + self.grace_s
         is_owed = self._history.last_chances.awaited(self._base, self._missing_rounds, longest_s)
         # I11: after two misses it is awaited, though news of its gradient is slow to come.
         if is_owed and now < (until := self._first_at + LAST_CHANCE * longest_s):
@@ -254,8 +258,8 @@ class RoundDeadline:
             return until
         least_s = max(self._least_grace_s, survey.answer_s)
         if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
-            least_s = self._grace_s
-        earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
+            least_s = self.grace_s
+        earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self.grace_s
         if now < earliest_at or now >= latest_at:
             return min(earliest_at, latest_at)
         usual_at = self._usual_due_at or self._first_at
@@ -283,4 +287,4 @@ class RoundDeadline:
             streaming = candidates.sealed or any(a.progress for a in candidates.open.values())
             return bool(streaming) or not candidates.unannounced
         changed = wanted != planned.partials.keys()
-        return changed and (not candidates.unannounced or now - planned.at >= self._grace_s)
+        return changed and (not candidates.unannounced or now - planned.at >= self.grace_s)

@@ -104,6 +104,15 @@ class Round:
     def compute_s(self) -> float:
         return self._waiting.compute_s
 
+    @property
+    def unannounced(self) -> int:
+        return self._candidates.unannounced
+
+    def overdue(self, now: float) -> set[int]:
+        """The stagers that have neither sealed a partial sum when they said they would, nor put it off."""
+        stagers = self._candidates.stagers
+        return {stagers[partial] for partial in self._waiting.overdue(now)}
+
     def closes_in_s(self, now: float) -> float | None:
         """When a gradient must be submitted to count. None if the round may yet need any that it can get."""
         if self.phase is not RoundPhase.COLLECTING:

@@ -33,13 +33,13 @@ class Stalls:
         self._usual_s = 0.0  # the longest of those that no one stager explains
         self._one_slow_since = float("inf")
         self._versions = 0
-        self._failures = 0  # in this round
+        self.failures = 0  # in this round
 
     def note_failure(self) -> None:
-        self._failures, self._one_slow_since = self._failures + 1, float("inf")
+        self.failures, self._one_slow_since = self.failures + 1, float("inf")
 
     def note_decision(self) -> None:
-        self._failures, self._versions = 0, self._versions + 1
+        self.failures, self._versions = 0, self._versions + 1
         while self._ended and self._ended[0].version < self._versions - REMEMBERED_VERSIONS:
             self._ended.popleft()
             self._usual_s = _longest_unexplained_s(self._ended)
@@ -58,7 +58,7 @@ class Stalls:
             self._progress, self._slice_at, self._moved_at = progress, now, now
         self._gaps = gaps_in(attempt, statuses)
         trickling = _trickling(self._gaps, statuses)
-        if self._failures and not self._usual_s and _have_one_end(trickling):
+        if self.failures and not self._usual_s and _have_one_end(trickling):
             # Leaving out one end of a slow link did not help, and the other is slow to several peers.
             self._one_slow_since = min(self._one_slow_since, now)
             if now - self._one_slow_since >= patience_s:
@@ -67,7 +67,7 @@ class Stalls:
             self._one_slow_since = float("inf")
         if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(trickling, len(statuses)):
             self._moved_at = now
-        limit_s = max(LEAST_LIMIT_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4)
+        limit_s = max(LEAST_LIMIT_S, 3 * patience_s) * (1 + min(self.failures, 16) / 4)
         return now - self._moved_at >= max(limit_s, min(MARGIN * self._usual_s, LONGEST_LIMIT_S))
 
 

@@ -22,6 +22,7 @@ from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
 MANY_PARTIALS = 24  # one that returns in mid-round begins late, and so many would lose more than it brings
 REDO_QUEUES = 2  # times what a healthy link may hold one slice up: the least that a redo's hops take
+FIRST_BACKOFF_S, MOST_BACKOFFS = 0.02, 6  # for which a plan stands: it doubles with each that has failed
 
 
 class Waiting:
@@ -83,6 +84,13 @@ class Waiting:
     def compute_s(self) -> float:
         return self._deadline.compute_s
 
+    @property
+    def grace_s(self) -> float:
+        return self._deadline.grace_s
+
+    def overdue(self, now: float) -> list[int]:
+        return self._deadline.overdue(now)
+
     def closes_in_s(self, now: float) -> float | None:
         return self._deadline.left_s(now)
 
@@ -104,7 +112,10 @@ class Waiting:
         stand behind its slices: to give up whoever then seems silent would fill them once more.
         """
         self._silent_since = since = {stager: self._silent_since.get(stager, now) for stager in silent}
-        if planned.is_redo and now < planned.at + max(self._history.redo_s(routes), queue_s):
+        redo_s = max(self._history.redo_s(routes), queue_s)
+        if len(planned.partials) >= MANY_PARTIALS:  # a term's first round has timed neither of those
+            redo_s = max(redo_s, FIRST_BACKOFF_S * (2 ** min(self._stalls.failures, MOST_BACKOFFS) - 1))
+        if planned.is_redo and now < planned.at + redo_s:
             return silent, math.inf
         cost_s = self._deadline.new_plan_s(planned, routes, now)
         if cost_s <= self._least_grace_s:

@@ -4,8 +4,8 @@ Each heartbeat goes out with the assignments and comes back in the statuses. A s
 states.
 
     answering    it takes part in rounds
-    suspected    it has left a recent heartbeat unanswered, or its pulses have stopped (vigilance.py). Rounds
-                 go on without it, and it loses nothing.
+    suspected    it has left a recent heartbeat unanswered, its pulses have stopped (vigilance.py) or, in a
+                 large grid, it has hung up. Rounds go on without it, and it loses nothing.
     quarantined  it answers, but is left out of rounds because links between stagers are cut
     dead         it was silent for `lost_after_s` while others were heard (hearing.py), and no standby has
                  heard it either. The ledger drops its fresh samples as `lost`, and it can come back only
@@ -70,14 +70,15 @@ IN_STEP_VERSIONS = 4
 class LeaderTicked:
     needed: Container[int]
     decided_at: float  # the last version
-    all_take_part: bool  # the routes leave nobody out
+    all_take_part: bool  # nobody is left out of the routes, or in doubt
     round_s: float = 0.0
 
 
 @dataclass(slots=True)
 class StatusesHeard:
     statuses: list[Status]
-    accused: tuple[int, ...] = ()  # see GroupReport
+    accused: tuple[int, ...] = ()  # see GroupReport, as for the next
+    hung_up: tuple[int, ...] = ()
 
 
 @dataclass(slots=True)
@@ -191,6 +192,7 @@ class Membership:
         self._staffed: set[str] | None = None  # see `staffed_nodes`
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
+        self._sound_silence_s = 0.0  # that a large grid must allow for, whatever the model's size
         self._accused: set[int] = set()  # until their next status
         self._lately_accused: set[int] = set()  # since the last heartbeat
         self._silent: set[int] = set()  # as last found, and when the heartbeat was sent that they owed
@@ -258,11 +260,16 @@ class Membership:
         self._silent = {stager for stager in self._silent if self.seen[stager].answered_at < overdue}
         return self._silent.copy() if at_least_s else self._silent.union(self._accused)
 
+    def unanswering(self, now: float, for_s: float) -> set[int]:
+        """Those that have left a heartbeat unanswered for so long, which may be less than the patience."""
+        overdue = self._sent_before(now - for_s)
+        return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
+
     def _sent_before(self, horizon: float) -> float:
         return next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
 
     def pulse_s(self, round_s: float, queue_s: float) -> float:
-        return self._vigilance.pulse_s(round_s, max(self.answer_s, queue_s))
+        return self._vigilance.pulse_s(round_s, max(self.answer_s, queue_s), self._sound_silence_s)
 
     def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """Those of them that have answered this leader before."""
@@ -309,13 +316,16 @@ class Membership:
 
     def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
         match event:
-            case StatusesHeard(statuses, accused):
-                self.hearing.hear(now)
+            case StatusesHeard(statuses, accused, hung_up):
+                if statuses or accused:  # a link that goes down is no sign that anybody is heard (I17)
+                    self.hearing.hear(now)
                 news = [status for status in statuses if self._hear(status, now)]
                 newly = (stager for stager in accused if stager in self.seen and stager not in self._accused)
                 heeded = list(filter(self._vigilance.heeds, newly))
                 self._accused.update(heeded)
                 self._lately_accused.update(heeded)
+                if self.is_large:  # a small grid's heartbeats find a death about as soon
+                    self._accused.update(self.seen.keys() & hung_up)
                 return [Reported(news)]
             case LeaderTicked():
                 admitted, beat = self._admit(event.needed, now), self._on_tick(event, now)
@@ -369,9 +379,8 @@ class Membership:
     def _set_pace(self, round_s: float, now: float) -> None:
         self.answer_s = self._usual_answer_s()
         usual_s, model = min(4 * self.answer_s, MAX_PATIENCE_S), self._commit_log.log_state.layout.model
-        longest_s = max(
-            MIN_PATIENCE_S, usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
-        )
+        self._sound_silence_s = min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
+        longest_s = max(MIN_PATIENCE_S, usual_s, self._sound_silence_s)
         self.patience_s = longest_s + (model.nbytes / BUSY_BYTES_PER_S if model else 0.0)
         # A silence that pulses would not find is no pause. A stager that serves a snapshot has many such.
         overdue = self._sent_before(now - max(longest_s, min(self.patience_s, NOTICED_SHARE * round_s)))
@@ -498,7 +507,12 @@ class Membership:
             return []
         if now < self._admit_at:
             return []
-        newcomers, self._newcomers = self._newcomers.values(), {}
+        # Beside its namesake it would make one member too many, and so might move whole rows, twice.
+        held = {self.seen[old].node for old in self.silent(now) if old in needed and old in self._members}
+        newcomers = [member for member in self._newcomers.values() if member.node not in held]
+        if not newcomers:
+            return []
+        self._newcomers = {new: member for new, member in self._newcomers.items() if member.node in held}
         by_node, effects = defaultdict[str, list[int]](list), list[MembershipEffect]()
         for member in self._members.values():
             by_node[member.node].append(member.id)
@@ -590,14 +604,16 @@ class HeartbeatSkipping:
     """
 
     def __init__(self, now: float) -> None:
-        self._decided_at, self._gap_s = now, 0.0
+        self._decided_at, self._gap_s, self._last_gap_s = now, 0.0, 0.0
 
     def can_skip(self, membership: Membership, tick: LeaderTicked, due_at: float, now: float) -> bool:
         """Whether the heartbeat that fell due then may wait longer."""
         if len(membership.seen) <= LARGE_GRID:
             return False
         if tick.decided_at != self._decided_at:
-            self._decided_at, self._gap_s = tick.decided_at, tick.decided_at - self._decided_at
+            self._decided_at, gap_s = tick.decided_at, tick.decided_at - self._decided_at
+            # One standstill must not make the next version seem on time for as long again.
+            self._gap_s, self._last_gap_s = min(gap_s, 2 * self._last_gap_s), gap_s
         since_s, skipped = now - self._decided_at, (now - due_at) / membership.heartbeat_s
         if skipped >= MOST_SKIPPED or since_s >= LATE * self._gap_s or not tick.all_take_part:
             return False

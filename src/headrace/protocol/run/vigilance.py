@@ -5,6 +5,9 @@ large grid, as is its patience with a large model. So while the leader is *alert
 to their row's relays, which *accuse* a mate whose pulses stop (`PulseWatch`). The leader suspects that one
 until it hears from it again. Pulses take CPU, and each vain accusation costs a second attempt. So the leader
 is alert only while pauses are frequent, and few of the silences that it finds are mere hiccups.
+
+Among hundreds of busy stagers some always miss a few quick pulses. So a large grid's are as far apart as its
+sound stagers have lately been silent, and if that is much of a round there are none.
 """
 
 import heapq
@@ -14,6 +17,7 @@ ALERT_FROM, MOST = 1.5, 4.0  # pauses, less hiccups
 HICCUP = 0.5  # what one costs, in pauses that were noticed sooner
 HALF_LIFE_S = 5.0
 LEAST_PULSE_S, PULSE_SHARE = 0.008, 0.02  # of a round
+LONGEST_PULSE_SHARE = 0.1
 MISSED_PULSES = 2
 NOTICED_SHARE = MISSED_PULSES * PULSE_SHARE
 LONGEST_LAPSE, LAPSE_FADING = 8, 0.999  # in pulses, as any longer is a pause; and with each pulse
@@ -30,9 +34,11 @@ class Vigilance:
     def haste(self) -> int:
         return HASTE if self._pauses >= ALERT_FROM else 1
 
-    def pulse_s(self, round_s: float, delay_s: float) -> float:
+    def pulse_s(self, round_s: float, delay_s: float, sound_silence_s: float) -> float:
         """The time between pulses, or 0 for none. A healthy link may hold one up for `delay_s`."""
-        return max(LEAST_PULSE_S, PULSE_SHARE * round_s, delay_s / MISSED_PULSES) if self.haste > 1 else 0.0
+        if self.haste == 1 or sound_silence_s > LONGEST_PULSE_SHARE * round_s:
+            return 0.0
+        return max(LEAST_PULSE_S, PULSE_SHARE * round_s, delay_s / MISSED_PULSES, sound_silence_s)
 
     def heeds(self, stager: int) -> bool:
         """Call with each accusation."""
