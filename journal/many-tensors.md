@@ -49,7 +49,7 @@ The copy's tensors then became views of one block that is written past the cache
 | 256 KB | 2.2, 1.9 | 1.6, 1.8 |
 
 Small tensors are handled on one thread, so the line stays below the size at which the two meet. With 25 M parameters on three cores, the wall time beyond a plain loop's went from 168 and 192 ms to 77 and 103 in 800 tensors, and from 282 and 435 to 91 and 105 in 1,600.
-In 48 tensors it was 25 and 33 before, and 33 and 36 after, while the plain loop itself took 66 and 84, and then 85 and 88.
+In 48 tensors it was 25 and 33 before, and 33 and 36 after, while the plain loop itself took 66 and 84, and then 85 and 88. On one core it was 43 before and 32 after, in one run.
 
 Statistics' settled values and the average's means are now views of their bundles, and the check for an overflow looks at small weights in one call. Those were not timed by themselves.
 
@@ -64,7 +64,8 @@ Three trainers with their stagers, fused Adam, and 1 M parameters. Each run time
 | Beyond it | 99, 83, 104 | 17, **35**, 18 |
 | The same, with the plain loop scaled to the trainer's forward pass | 91, 86, 93 | 19, **26**, 15 |
 
-With four tensors, and malloc told to keep freed memory, a trainer took 9.2 and 10.4 ms before, and 10.4 and 9.2 after.
+With four tensors a trainer took 9.9, 10.1, 10.5, 13.2, 11.3 and 12.6 ms before, and 13.5, 10.4, 14.0, 14.0, 11.3, 10.7 and 9.7 after.
+The slow runs of both are slow in `backward`, as some of the plain loop's are. With malloc told to keep freed memory, none was: 9.2 and 10.4 before, and 10.4 and 9.2 after.
 
 Other models, in one process with no stager. The plain loop took turns with the replica. Each pair had the same digest after 14 versions.
 
@@ -86,6 +87,8 @@ Other models, in one process with no stager. The plain loop took turns with the 
 | A ResNet of 1.8 M with 108 batch norms, SGD | 330 | 48, 52, 63 | 13, 20, 21 |
 | The same, `channels_last` | 330 | 52, 77, 78 | **38, 54, 48** |
 
+Since then, the native calls put small tensors of other strides in C order themselves, along their longest axis. That took the last row from 47, 45 and 33 ms to 33, 37 and 30.
+
 In one run of `loops --models deep --optimizers fused`, a trainer used 153 ms in a plain loop, 159 under Lightning and 149 under Accelerate, and a loop that shares nothing 116.
 
 ## Wrong guesses
@@ -96,7 +99,7 @@ In one run of `loops --models deep --optimizers fused`, a trainer used 153 ms in
 
 ## What is left
 
-- A tensor that is not contiguous is put in C order for each digest and each gradient, and PyTorch steps it. That cost is by the value, and not by the tensor.
+- A tensor that is not contiguous is put in C order for each digest and each gradient, and PyTorch copies and steps it.
 - A tensor of 256 KB to 1 MB still takes Python's time for its tripwires and its passes.
 - Parameter groups are walked in Python for the digests, the copy and the checks of the settings. With one for each of 600 weights, a version took 151 ms more than a plain loop.
 - Each parameter has a hook of its own, and with their writes those add about 4 ms to a backward pass of 600.

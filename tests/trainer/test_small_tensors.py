@@ -1,6 +1,7 @@
 """Many small tensors are hashed, copied, sent and stepped together, with the bits that each has alone."""
 
 from functools import partial
+from itertools import permutations
 
 import numpy as np
 import pytest
@@ -289,6 +290,19 @@ def test_a_digest_is_the_one_that_stored_runs_have():
     assert [device.digest(zoo()), device.digest(zoo()), one_by_one(device.digest, zoo())] == [
         8095239649968704194
     ] * 3
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_values_are_read_in_c_order_from_any_strides(dtype):
+    block = torch.randn(4, 7, 3, 6).to(dtype)
+    wholes = block, block[1:, ::2, :, 2:], block[:, :1].expand(4, 9, 3, 6), block[:1, :, :1]
+    tensors = [each.permute(order) for each in wholes for order in permutations(range(4))]
+    assert small_tensors.hashes(tensors)[0] == device.hash_tensors(tensors)
+    stops = np.cumsum(sizes := [each.numel() for each in tensors])
+    assert not small_tensors.join(
+        out := np.empty(stops[-1], "f4"), tensors, np.stack([stops - sizes, stops], 1)
+    )
+    assert out.tolist() == torch.cat([each.reshape(-1) for each in tensors]).tolist()
 
 
 def test_a_remembered_text_serves_no_other_tree():

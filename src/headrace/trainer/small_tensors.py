@@ -4,7 +4,7 @@ Python takes several microseconds to reach a tensor's bytes, which is longer tha
 No address is kept from one call to the next, so the script may rebind or free what it likes in between.
 Each function takes the small, contiguous, real tensors on the CPU, and leaves the others to its caller. It
 leaves all of them without the native half, or with a PyTorch that lacks DLPack's table of C functions.
-See journal/many-tensors.md.
+`hashes` and `join` also take other strides. See journal/many-tensors.md.
 """
 
 from collections.abc import Sequence
@@ -101,7 +101,8 @@ class SmallCopies:
 
     def __init__(self, tensors: Sequence[Tensor] = ()) -> None:
         """It takes the first copies."""
-        is_small = [value is not None for value in hashes(tensors)[0]]
+        left = {*hashes(tensors)[1]}
+        is_small = [place not in left and each.is_contiguous() for place, each in enumerate(tensors)]
         sizes = np.array([each.nbytes if is_small[n] else 0 for n, each in enumerate(tensors)], np.int64)
         stops = np.cumsum(rooms := sizes + -sizes % ALIGNMENT)
         self._ranges = np.stack([stops - rooms, stops - rooms + sizes], axis=1)

@@ -65,16 +65,51 @@ static int is_small(PyObject *value) {
     return fits && has_own_sign(value);
 }
 
-static int view_of(PyObject *tensor, View *view) {
+/* With any strides. */
+static int any_view_of(PyObject *tensor, View *view) {
     Description *of = &view->of;
     if (!is_tensor(tensor)) return 0;
     if (exchange->describe(tensor, of)) return is_result(NULL, Py_None);
     if (of->device_type != ON_CPU || of->dtype.code == COMPLEX || of->dtype.bits % 8 || of->dtype.lanes != 1) return 0;
     int64_t values = 1;
+    view->is_contiguous = 1;
     for (int axis = of->ndim; axis--; values *= of->shape[axis])
-        if (of->strides && of->shape[axis] != 1 && of->strides[axis] != values) return 0;
+        view->is_contiguous &= !of->strides || of->shape[axis] == 1 || of->strides[axis] == values;
     view->bytes = of->data + of->byte_offset, view->size = (size_t)values * (of->dtype.bits / 8);
     return of->data && values;
+}
+
+static int view_of(PyObject *tensor, View *view) { return any_view_of(tensor, view) && view->is_contiguous; }
+
+/* Copies a tensor's part from `axis` on, which has `values`. The innermost loop is left for the axis `longest`, of
+ * which this is the first slice. `step` is then that axis's stride in C order. */
+static void put_in_order(char *to, const char *from, const Description *of, int axis, int64_t values, int longest, int64_t step) {
+    int64_t item = of->dtype.bits / 8;
+    if (axis == of->ndim) {
+        int64_t count = of->shape[longest], stride = of->strides[longest];
+        if (item == 4) for (int64_t i = 0; i < count; i++) memcpy(to + i * step * 4, from + i * stride * 4, 4);
+        else for (int64_t i = 0; i < count; i++) memcpy(to + i * step * 2, from + i * stride * 2, 2);
+        return;
+    }
+    values /= of->shape[axis];
+    if (axis == longest) return put_in_order(to, from, of, axis + 1, values, longest, values);
+    for (int64_t i = 0; i < of->shape[axis]; i++)
+        put_in_order(to + i * values * item, from + i * of->strides[axis] * item, of, axis + 1, values, longest, step);
+}
+
+/* Of a small tensor, only to be read, and only until the next. One that is not contiguous, as with `channels_last`,
+ * is first put in C order. */
+static int values_of(PyObject *tensor, View *view) {
+    static char room[256 << 10] __attribute__((aligned(LINE)));
+    if (!is_small(tensor) || !any_view_of(tensor, view)) return 0;
+    if (view->is_contiguous) return 1;
+    const Description *of = &view->of;
+    if (view->size > sizeof room || (of->dtype.bits != 16 && of->dtype.bits != 32)) return 0;
+    int longest = 0;
+    for (int axis = 0; axis < of->ndim; axis++) longest = of->shape[axis] >= of->shape[longest] ? axis : longest;
+    put_in_order(room, view->bytes, of, 0, (int64_t)view->size / (of->dtype.bits / 8), longest, 0);
+    view->bytes = room;
+    return 1;
 }
 
 /* Of small tensors. Python may run before the first view is taken, but not after. */
@@ -163,7 +198,7 @@ static PyObject *hashes(PyObject *module, PyObject *arguments) {
     EACH(n, tensors) {
         View view;
         fetch_ahead(tensors, n);
-        if (!views_of(ITEMS(tensors) + n, 1, &view)) {
+        if (!values_of(ITEMS(tensors)[n], &view)) {
             add_number(left, n), PyList_Append(found, Py_None);
             continue;
         }
@@ -213,7 +248,7 @@ static PyObject *join(PyObject *module, PyObject *arguments) {
         View view;
         fetch_ahead(tensors, n);
         int64_t start = ranges[n][0] - ranges[0][0], count = ranges[n][1] - ranges[n][0];
-        int is_plain = start >= 0 && (start + count) * 4 <= out.len && views_of(ITEMS(tensors) + n, 1, &view);
+        int is_plain = start >= 0 && (start + count) * 4 <= out.len && values_of(ITEMS(tensors)[n], &view);
         if (is_plain && is_of(&view, FLOAT, 32) && view.size == (size_t)count * 4) {
             memcpy((float *)out.buf + start, view.bytes, view.size);
         } else if (is_plain && is_of(&view, BFLOAT, 16) && view.size == (size_t)count * 2) {

@@ -21,6 +21,7 @@ typedef struct {
     Description of;
     char *bytes;
     size_t size;
+    int is_contiguous;
 } View;
 
 /* Whether it is a contiguous, real tensor on the CPU. If so, no Python has run. */
