@@ -1,6 +1,9 @@
 from random import Random
 
-from headrace.protocol.round.pacing import Lateness, Straggler, choose_batch_s
+import pytest
+
+from headrace.protocol.round.pacing import Lateness, Majority, Straggler, choose_batch_s
+from tests.protocol.rig import status
 
 
 def test_slow_trainers_are_cut_to_the_fast_ones_time_unless_the_exchange_dwarfs_both():
@@ -42,3 +45,13 @@ def test_the_wait_follows_the_lateness_that_was_seen():
     for _ in range(20):
         pausing.add(2.0)
     assert longest_wait_s(pausing, submitted=3) < 0.5 * longest_wait_s(seen(0.002), submitted=3)
+
+
+@pytest.mark.parametrize(("receiving", "waiting", "is_held"), [(1, 4, True), (0, 5, False), (1, 0, False)])
+def test_one_that_is_alone_waits_from_when_the_first_of_a_majority_gets_a_snapshot(
+    receiving, waiting, is_held
+):
+    behind = [
+        status(2 + n, replicas=0, blank=1, catching_up=n < receiving) for n in range(receiving + waiting)
+    ]
+    assert Majority(0.0).is_behind([status(1), *behind], 0.0) == is_held

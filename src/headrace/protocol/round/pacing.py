@@ -194,8 +194,8 @@ class Majority:
     The fewer take part, the less there is to send, and a trainer that is alone sends nothing. So on a bad
     network each one that is left out makes versions come faster, until no link can carry the updates as fast
     as they are made. The leader therefore opens no round while most stagers are behind and are receiving what
-    they lack. One slow node is never a majority, and nothing arrives across a cut, so neither holds the
-    others up.
+    they lack, or one is and the rest await snapshots. One slow node is never a majority, and nothing arrives
+    across a cut, so neither holds the others up.
 
     Where summing takes seconds, stagers also receive the same mean seconds apart. The first would make the
     next version alone, though waiting for the rest costs little beside the sum. So they get half a sum's
@@ -237,7 +237,12 @@ class Majority:
         A version that is made meanwhile only leaves them behind once more, so it waits while they advance.
         """
         behind = [each for each in answering if each.catch_up.catching_up and not each.node.replicas]
-        if len(behind) > sum(status.node.replicas > 0 for status in answering) > 0 and len(behind) > 1:
+        # Links mend one by one, and each version made until most have would cost the first an update more.
+        waiting = sum(
+            bool(s.catch_up.blank) and not (s.catch_up.catching_up or s.node.replicas) for s in answering
+        )
+        lagging = len(behind) + waiting if behind else 0
+        if lagging > sum(status.node.replicas > 0 for status in answering) > 0 and lagging > 1:
             self._began_at = began_at = now if self._began_at is None else self._began_at
             for status in behind:
                 if status.node.holds > self._holds.setdefault(status.stager, status.node.holds):
