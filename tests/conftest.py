@@ -1,5 +1,6 @@
 import gc
 import os
+import signal
 import sys
 import tempfile
 from contextlib import suppress
@@ -34,10 +35,15 @@ def same_draws():
 
 
 @pytest.fixture(autouse=True)
-def same_environment():
-    """What a test's code sets must not reach the programs that a later test starts."""
-    before = dict(os.environ)
+def same_process():
+    """A role or command that runs in this process sets it up as its own. No later test may inherit that."""
+    before, thresholds, hook = dict(os.environ), gc.get_threshold(), sys.excepthook
+    handlers = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
     yield
+    gc.set_threshold(*thresholds)
+    sys.excepthook = hook
+    for number, handler in handlers.items():
+        signal.signal(number, handler)
     for name in os.environ.keys() - before.keys():
         del os.environ[name]
     os.environ.update(before)
