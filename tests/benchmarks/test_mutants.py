@@ -44,9 +44,9 @@ def test_a_citation_beside_what_cannot_be_left_out_is_refused(tmp_path, line):
 def test_only_an_assertion_or_an_invariant_kills(tmp_path):
     (scenario := tmp_path / "test_story.py").write_text(
         "from headrace.protocol.invariants import require\n"
-        "from headrace.protocol.round.attempt import Send, _stage_of\n"
+        "from headrace.transport.frames import Inbox\n"
         "def test_name_error(): nothing\n"
-        "def test_assert_in_the_package(): _stage_of(Send(1, None))\n"
+        "def test_assert_in_the_package(): Inbox()._filled(memoryview(b''), 0)\n"
         "def test_invariant(): require('I1', False, 'broken')\n"
         "def test_not_reached(): pass\n"
     )
