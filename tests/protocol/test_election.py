@@ -121,6 +121,14 @@ def test_one_that_has_hung_up_is_not_taken_to_be_busy_until_it_is_heard_again(is
     assert asks == [False, not is_back]
 
 
+def test_delays_that_keepers_keep_meeting_do_not_put_off_the_successor_of_one_that_has_hung_up():
+    peers = Peers(3, 1, CommitPointer())
+    peers.step(HeartbeatHeard(Heartbeat(0, True, LAST_HEARD, 0), same_link=False), 0.0)
+    peers.step(HeartbeatHeard(Heartbeat(2, False, LAST_HEARD, 0, delay_s=0.3), same_link=False), 0.0)
+    peers.step(HungUp(0), 0.0)
+    assert ReadStore in map(type, Election(peers, resume=None, now=0.0).step(TICK, SILENCE_S + 0.01))
+
+
 def test_it_allows_for_the_delays_that_another_keeper_keeps_meeting():
     peers = Peers(3, 1, CommitPointer())
     peers.step(HeartbeatHeard(Heartbeat(0, True, LAST_HEARD, 0), same_link=False), 0.0)

@@ -387,9 +387,9 @@ class Election:
 
     def _is_time_to_bid(self, now: float) -> bool:
         peers = self._peers
-        network_s = DELAY_MARGIN * max(0.0, peers.recurring_delay_s(now) - USUAL_DELAY_S)
-        silence_s = SILENCE_S + network_s
-        if peers.pointer.keeper not in peers.hung_up:  # it may only be busy
+        silence_s = SILENCE_S
+        if peers.pointer.keeper not in peers.hung_up:  # it may only be busy, or its heartbeats delayed
+            silence_s += DELAY_MARGIN * max(0.0, peers.recurring_delay_s(now) - USUAL_DELAY_S)
             silence_s = max(silence_s + peers.leaders_reach(now).busy_s, 2.5 * peers.longest_gap_s)
         silence_s = min(silence_s, UNHEARD_SILENCE_S)
         wanted = now - peers.leader_heard_at > silence_s + self._turn * STAGGER_S
