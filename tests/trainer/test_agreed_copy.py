@@ -69,7 +69,7 @@ def test_a_replica_that_repeats_every_update_stays_like_one_that_never_does(buil
 
 def hooked(*registered, lr=0.01, **options):
     torch.manual_seed(0)
-    optimizer = optim.Adam((model := nn.Linear(200, 200)).parameters(), lr)
+    optimizer = optim.Adam((model := nn.Linear(260, 260)).parameters(), lr)
     model.register_buffer("steps", torch.zeros(()))
     for hook in registered:
         optimizer.register_step_post_hook(lambda *_, hook=hook: [hook(model)].clear())
@@ -131,7 +131,7 @@ def test_the_update_that_adopts_another_rate_can_be_repeated(step_ahead):
 def test_declared_hooks_act_once_on_the_state_and_others_are_called_once():
     def shake(model):
         model.steps = model.steps + 1
-        model.bias.data.add_(torch.randn(200) / model.steps)
+        model.bias.data.add_(torch.randn(260) / model.steps)
 
     calls, hooks = [], {"before": lambda model: model.bias.grad.mul_(2), "after": shake}
     (model, _, repeating), (_, _, plain) = hooked(calls.append, **hooks), hooked(**hooks)
