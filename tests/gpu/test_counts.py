@@ -1,6 +1,7 @@
 """What a step asks of a GPU, counted with none: launches, waits, and the bytes that kernels move."""
 
 from collections import Counter
+from random import Random
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,12 +12,16 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from headrace.core.messages import Attach
 from headrace.core.native import int8
 from headrace.core.stored.records import Decision
+from headrace.protocol.replica.session import TrainerSession
+from headrace.stager.training.trainers import _models
 from headrace.trainer.cuda import fast, gpu, pinning, writer
 from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.team.digest import team_digest
+from tests.protocol.test_session import MODEL
 
 META, CPU = torch.device("meta"), torch.device("cpu")
 
@@ -136,3 +141,9 @@ def test_without_kernels_the_bytes_moved_for_each_value_of_100_million():
         with Launches() as launches:
             work()
         assert 4 < launches.nbytes / count <= most_bytes and launches.count <= most_launches
+
+
+@pytest.mark.parametrize("pins", [False, True])
+def test_a_stager_budgets_a_spare_state_for_a_cpu_that_hears_of_means_and_none_for_a_gpu(pins):
+    session = TrainerSession(Attach(1, "", MODEL, 0, 7, 0, pins=pins, hears_means=True), Random(0), 0.0)
+    assert _models(session, [session]).stepping_ahead == (not pins)

@@ -84,6 +84,7 @@ class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.hears_means = attach.state_bytes, attach.hears_means
+        self.steps_ahead = attach.hears_means and not attach.pins  # a GPU hears of a mean only to fetch it
         self.heard_at, self.sees_keepers = now, attach.sees_keepers
         self.workplaces = attach.workplaces
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)

@@ -479,5 +479,5 @@ class Trainers(Receiver):
 
 def _models(session: TrainerSession, sessions: list[TrainerSession]) -> Models:
     """If all of these had that one's model."""
-    stepping_ahead = sum(other.hears_means for other in sessions)
+    stepping_ahead = sum(other.steps_ahead for other in sessions)
     return Models(session.model.nbytes, session.state_bytes, len(sessions), stepping_ahead)
