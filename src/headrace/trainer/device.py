@@ -38,7 +38,7 @@ def digest(state: Any, known: Mapping[int, int] = MappingProxyType({})) -> int:
 
     `known` has hashes that may be taken on trust, by the `id` of their tensors. Small ones are read anyway.
     """
-    text, tensors = snapshot.flatten(state, canonical=True, real=False, recall=_recall)
+    text, tensors = snapshot.flatten(state, canonical=True, real=False, recall=recall)
     hashes, left, small_forms = small_tensors.hashes(tensors)
     for place in left:
         hashes[place] = known.get(id(tensors[place]))
@@ -52,7 +52,7 @@ def digest(state: Any, known: Mapping[int, int] = MappingProxyType({})) -> int:
     return checksum(text, msgspec.json.encode([forms, hashes]))
 
 
-def _recall(part: Any, first: int) -> tuple[bytes, list[Tensor]] | None:
+def recall(part: Any, first: int) -> tuple[bytes, list[Tensor]] | None:
     if not (outline := small_tensors.outline(part)):
         return None
     key, met = (outline[0], first), outline[1]

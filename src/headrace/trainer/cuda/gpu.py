@@ -6,7 +6,7 @@ import logging
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import groupby
 from typing import Any
 
@@ -24,7 +24,7 @@ from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.cuda.words import has_own_memory, word_of, words_of
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
-from headrace.trainer.device import Device
+from headrace.trainer.device import Device, recall
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 
@@ -105,14 +105,11 @@ class Digester:
 
     def digest(self, state: Any) -> int:
         """A digest that is equal for equal states, whatever their devices, strides and key orders."""
-        text, tensors = snapshot.flatten(state, canonical=True)
-        # Scalars go apart, because optimizers count their steps on the host.
-        alike: dict[tuple[torch.dtype, bool], list[Tensor]] = defaultdict(list)
-        for tensor in tensors:
-            if tensor.numel():
-                alike[word_of(tensor), tensor.dim() == 0].append(tensor)
-        sums = [self._sums_of(some, word) for (word, _), some in alike.items()]
-        forms = msgspec.json.encode([(str(tensor.dtype), [*tensor.shape]) for tensor in tensors])
+        text, tensors = snapshot.flatten(state, canonical=True, real=False, recall=recall)
+        if any(map(Tensor.is_complex, tensors)):
+            text, tensors = snapshot.flatten(state, canonical=True)
+        forms, kinds = _sorted(tuple([(tensor.dtype, tensor.shape) for tensor in tensors]))
+        sums = [self._sums_of([tensors[place] for place in places], word) for word, places in kinds]
         return checksum(text, forms, *(each.cpu().numpy().data for each in sums))
 
     def _sums_of(self, tensors: list[Tensor], word: torch.dtype) -> Tensor:
@@ -146,6 +143,19 @@ class Digester:
         """On the host, if that is where they all are."""
         runs = [torch.cat([*run]) for _, run in groupby(pieces, lambda piece: piece.is_cpu)]
         return runs[0] if len(runs) == 1 else torch.cat([run.to(self._device) for run in runs])
+
+
+@lru_cache(maxsize=8)
+def _sorted(
+    forms: tuple[tuple[torch.dtype, torch.Size], ...],
+) -> tuple[bytes, list[tuple[torch.dtype, list[int]]]]:
+    """The text of these dtypes and shapes, and the places of the tensors that are summed together."""
+    alike: dict[tuple[torch.dtype, bool], list[int]] = defaultdict(list)
+    for place, (dtype, shape) in enumerate(forms):
+        if shape.numel():  # scalars go apart, because optimizers count their steps on the host
+            alike[word_of(dtype), not shape].append(place)
+    text = msgspec.json.encode([(str(dtype), [*shape]) for dtype, shape in forms])
+    return text, [(word, places) for (word, _), places in alike.items()]
 
 
 def _chunks(tensors: list[Tensor]) -> Iterator[list[Tensor]]:

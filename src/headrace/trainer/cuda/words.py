@@ -6,8 +6,8 @@ from torch import Tensor, nn
 _WORDS = {1: torch.uint8, 2: torch.int16}
 
 
-def word_of(tensor: Tensor) -> torch.dtype:
-    return _WORDS.get(tensor.element_size(), torch.int32)
+def word_of(dtype: torch.dtype) -> torch.dtype:
+    return _WORDS.get(dtype.itemsize, torch.int32)
 
 
 def words_of(tensor: Tensor, word: torch.dtype) -> Tensor:

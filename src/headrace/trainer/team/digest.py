@@ -73,7 +73,7 @@ def _by_kernels(boxed: list[tuple[Tensor, Box]]) -> dict[int, int]:
     for number, (values, _) in enumerate(boxed):
         is_fit = has_own_memory(values) and 0 < 2 * values.numel() <= MOST_KERNEL_WORDS
         if fast.kernels_for(values.device) and is_fit:
-            alike[values.device, word_of(values)].append(number)
+            alike[values.device, word_of(values.dtype)].append(number)
     sums: dict[int, int] = {}
     for (device, word), numbers in alike.items():
         tensors = [boxed[number][0].contiguous() for number in numbers]
@@ -97,7 +97,7 @@ def keyed_sum(values: Tensor, box: Box) -> int:
     if not values.numel():
         return 0
     size = values.element_size()
-    words = words_of(values, word_of(values))
+    words = words_of(values, word_of(values.dtype))
     row_keys, column_keys = _keys(box, max(size // 4, 1), words.device)
     rows = words.view(len(row_keys), -1)
     if rows.is_cpu:
