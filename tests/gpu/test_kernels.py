@@ -3,6 +3,7 @@
 With no GPU, install Triton and set TRITON_INTERPRET=1.
 """
 
+import itertools
 import math
 import os
 from importlib import import_module
@@ -14,6 +15,7 @@ import torch
 from headrace.trainer.cuda import fast, writer
 from headrace.trainer.cuda.gpu import ROW_WORDS, Digester
 from headrace.trainer.cuda.int8 import DeviceBlocks
+from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.team.digest import keyed_sum, keyed_sums
 from tests.core import test_int8
 from tests.gpu.test_digest import DTYPES
@@ -88,6 +90,32 @@ def test_packing_and_widening(device, with_kernels, seed):
     assert np.array_equal(room.cpu(), np.pad(expected.view(np.int32), 1, constant_values=1))
     blocks.widen(room[1:-1], values)
     assert np.array_equal(values.cpu(), test_int8.widen(expected), equal_nan=True)
+
+
+@pytest.mark.parametrize("has_kernels", [False, True])
+@pytest.mark.parametrize("change", [lambda x: x.nextafter(x + 1) * 1.000001 + 1e-42, lambda x: x * math.nan])
+def test_the_check_of_a_gradient_that_was_sent(device, with_kernels, has_kernels, change):
+    torch.manual_seed(0)
+    values = [torch.randn(shape) for shape in SHAPES if 0 not in shape]
+    values += [torch.zeros(9), torch.randn(5, 3).t(), torch.randn(6, 6), torch.randn(4, dtype=torch.bfloat16)]
+    parameters = [torch.nn.Parameter(each.to(device)) for each in values]
+    for parameter in parameters:
+        parameter.grad = parameter.detach().clone()
+    parameters[-2].grad = parameters[-2].grad.t()
+    if has_kernels:
+        with_kernels()
+    gradients = writer.DeviceGradients(parameters, set(), "float32", Pinning(device))
+    sender, numbers = writer.DeviceWriter(gradients), range(len(parameters))
+    assert [*gradients.lying_as_sent(numbers)] == [*numbers[:-3]]
+    vector = np.zeros(gradients.elements, "f4")
+    assert [*sender.stream(numbers, vector, 7), *sender.landed(wait=True)] and sender.is_unchanged()
+    for parameter, corner in itertools.product(parameters, (0, -1)):
+        value = parameter.grad[(corner,) * parameter.dim()]
+        before = value.clone()
+        value.copy_(change(value))
+        assert not sender.is_unchanged()
+        value.copy_(before)
+    assert sender.is_unchanged()
 
 
 def test_gathering(device, with_kernels):

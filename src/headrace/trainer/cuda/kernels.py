@@ -56,6 +56,15 @@ def gather(addresses: NDArray[np.int64], nbytes: NDArray[np.int64], out: Tensor)
     _launch(_gather, programs.sum(), table, len(table), out.view(torch.int32), TILE)
 
 
+def any_differs(tensors: Sequence[Tensor], factors: list[int], flat: Tensor, starts: list[int]) -> Tensor:
+    """1 unless each contiguous tensor, times its factor, is what `flat` has from its start on."""
+    lengths = np.array([tensor.numel() for tensor in tensors], np.int64)
+    programs, found = _whole(lengths, TILE * TILES), flat.new_zeros(())
+    table = _table(flat.device, programs, [tensor.data_ptr() for tensor in tensors], lengths, starts, factors)
+    _launch(_any_differs, programs.sum(), table, len(table), flat, found, TILE, TILES)
+    return found
+
+
 def squares_in_lanes(values: Tensor, width: int) -> Tensor:
     """Lane n adds up the squares of values n, n + width and so on, in that order. They are float32."""
     lanes = values.new_empty(width, dtype=torch.float64)
@@ -151,6 +160,20 @@ def _gather(table, count, out, tile: tl.constexpr):
     at = (tl.program_id(0) - tl.load(own)) * tile + tl.arange(0, tile)
     is_inside = at < tl.load(own + 2)
     tl.store(out + tl.load(own + 3) + at, tl.load(words + at, is_inside), is_inside)
+
+
+@triton.jit(do_not_specialize=["count"])
+def _any_differs(table, count, flat, found, tile: tl.constexpr, tiles: tl.constexpr):
+    own = table + _own_number(table, count) * ENTRIES
+    values, length = tl.load(own + 1).to(tl.pointer_type(tl.float32)), tl.load(own + 2)
+    sent, factor = flat + tl.load(own + 3), tl.load(own + 4).to(tl.float32)
+    differs = tl.zeros([tile], tl.int32)
+    for turn in range(tiles):
+        at = ((tl.program_id(0) - tl.load(own)) * tiles + turn) * tile + tl.arange(0, tile)
+        now, then = tl.load(values + at, at < length, 0) * factor, tl.load(sent + at, at < length, 0)
+        differs |= (now != then).to(tl.int32)  # a difference would be fused with the product, unrounded
+    if tl.max(differs) > 0:
+        tl.store(found, 1.0)
 
 
 @triton.jit(do_not_specialize=["values", "length", "width"])

@@ -22,6 +22,7 @@ from headrace.trainer.cuda import fast
 from headrace.trainer.cuda.arriving import ArrivingMean
 from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import Pinning
+from headrace.trainer.cuda.words import has_own_memory
 from headrace.trainer.gradients.gradients import Gradients
 
 NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
@@ -77,6 +78,19 @@ class DeviceGradients(Gradients):
 
     def grad_in(self, number: int, flat: Tensor) -> Tensor:
         return self._fitted(number, self.view_of(number, flat))
+
+    def lying_as_sent(self, numbers: Iterable[int]) -> dict[int, Tensor]:
+        """Those of these gradients whose memory has the same form as their part of the device's vector."""
+        return {
+            number: grad
+            for number in numbers
+            if (grad := self.grad_of(number)) is not None
+            and grad.dtype == self.flat.dtype == torch.float32
+            and grad.layout is torch.strided
+            and has_own_memory(grad)
+            and grad.is_contiguous()
+            and grad.shape == self._placings[number][0]
+        }
 
     def runs_of(self, numbers: Iterable[int]) -> list[Neighbours]:
         runs: list[Neighbours] = []
@@ -226,6 +240,9 @@ class DeviceWriter:
             return False
         given = {number: factor for number, factor in factors.items() if factor is not None}
         differences: list[Tensor] = []
+        if (kernels := fast.kernels_for(gradients.flat.device)) and (alike := gradients.lying_as_sent(given)):
+            weights, starts = [*map(given.pop, alike)], [gradients.views[n].storage_offset() for n in alike]
+            differences.append(kernels.any_differs([*alike.values()], weights, gradients.flat, starts))
         for group in _groups(gradients, list(given)):
             grads = [grad for grad in map(gradients.dense, group) if grad is not None]
             now = torch._foreach_mul(grads, [given[n] for n in group])
