@@ -21,6 +21,7 @@ Each has a name in `HEADRACE_GPU_FAST`, so that each can be timed alone. `tests/
 | | A team's digest | A wait for each tensor | One launch and one wait |
 | | Packing to int8 | 234 bytes a value, in 81 launches for each 4 M | 5 bytes, in one launch |
 | | The norm, for clipping | 3 launches for each 4 M values | One launch, and the same 14 to fold its lanes |
+| | The check of `.grad`, for contiguous float32. Only the interpreter has run this kernel. | 24 bytes a value, in three passes over each group | 8 bytes, in one launch |
 | `groups` | Groups that hooks send, for 32 equal layers | 32 | 9 |
 | `means` | Waits for a mean of 8 tracts that is applied twice | 16, with both trips over the bus exposed | 1, for what had not arrived before the decision |
 | `statistics` | Waits in a step, for 18 layers of batch norm | 216 | 6 |
@@ -83,9 +84,22 @@ With the waits gone, NumPy was left: some thirty calls for each buffer, each tim
 
 Those are three runs each, alternately, on a busy machine. One bundle of all of them was slower than none for the widest layers (14 to 16 ms against 11), so a bundle has about 4,096 values.
 
+## The host's part of a digest
+
+A step takes two digests, and four in a trainer that is alone. With the kernel, nearly all of each is Python. It now uses [the remembered texts](many-tensors.md) of the CPU's digest, and keeps what follows from the tensors' dtypes and shapes alone: their text, and which are summed together.
+Addresses are still read anew each time. A state with a complex tensor is walked as before, since this digest names those otherwise. No digest changes, so it is always on.
+
+For a transformer's 408 tensors under fused AdamW, on a CPU with the launch left out, a digest took 1.61, 1.61 and 1.62 ms of processor time, and now takes 0.85, 0.84 and 0.85.
+
+## Turning them on
+
+[A patch](patches/gpu-ways-always.patch) takes every way always, and deletes the switch and the slower paths that nothing else needs. It waits for whole runs and timings on a GPU, for which none could be had.
+
+- `means` and `teams` each cost 4 more bytes a parameter of the GPU's memory, so a loop that fills its GPU would need smaller batches. The patch has `plan` count that.
+- `batches` is the doubtful one. The gather that it saves was already hidden behind the backward pass: a step spent 0.1 to 0.8 ms on its batch. And it pins the stager's samples as they are first read, at a measured 1.8 GB/s, so each trainer would stall for nearly a minute in all over a reservoir of 100 GB.
+
 ## Not done
 
-- The check of `.grad` and the weighting are still plain PyTorch: 44 bytes a value, where two kernels would move 16.
-- A stager budgets one more state on the host for a trainer that hears of means, as it does for one that steps ahead. A GPU's needs none.
+- The weighting is still plain PyTorch: 20 bytes a value, where a kernel would move 8.
 - A team under DDP sends nothing before its step, and a team's save takes the CPU's way.
 - The step ahead into the copy, and the sum of a node's gradients on its GPUs.

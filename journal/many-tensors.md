@@ -100,4 +100,4 @@ In one run of `loops --models deep --optimizers fused`, a trainer used 153 ms in
 - A tensor of 256 KB to 1 MB still takes Python's time for its tripwires and its passes.
 - Parameter groups are walked in Python for the digests, the copy and the checks of the settings. With one for each of 600 weights, a version took 151 ms more than a plain loop.
 - Each parameter has a hook of its own, and with their writes those add about 4 ms to a backward pass of 600.
-- A GPU's digest and a team's do not use the remembered texts.
+- A team's digest does not use the remembered texts.
