@@ -4,6 +4,8 @@
 of 2.82 CPU-s/GB, and a trainer node's network card carries most samples three times: in, out and in again. The second hop
 does two jobs: it mixes, and it matches the flow to each trainer's appetite.
 
+Among hundreds of feeders, [smaller steps take one hop too](one-hop.md).
+
 ## Options
 
 - **Always two hops** (`patches/always-two-hops.patch`, against e3c7e4c).
