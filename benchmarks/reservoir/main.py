@@ -3,8 +3,9 @@
 `lost` counts the samples, less the forgotten step's, that are in no file of the save, and those that the
 ledger does not call used at the end. `longest_turn_ms` is the longest call on any stager's event loop,
 garbage collections included, and `longest_late_ms` the longest that a timer waited for that loop.
-`longest_round_ms` is the longest time between two versions at a stager whose trainer is at work. `phases` has
-all three for each part, and the most processor time of a turn. It takes up to 20 minutes.
+`longest_round_ms` is the longest time between two versions at a stager whose trainer is at work. A trickle
+of samples keeps them coming, about four a second. `phases` has all three for each part, and the most
+processor time of a turn. It takes up to 20 minutes.
 """
 
 import argparse
@@ -88,6 +89,7 @@ class Story:
                 (self._directory / f"step-{step}").touch()
                 time.sleep(programs.STEP_S)
             until("all to be used", lambda: self.latest("stager-0")["blocks"] >= blocks)
+            (self._directory / "filled").touch()
         with self.phase("retrain"):
             headrace.retrain(path, source="scratch")
             since = time.time()
@@ -125,6 +127,7 @@ def saved_samples(path: Path) -> int:
 def main(argv: list[str]) -> dict[str, Any]:
     parser = argparse.ArgumentParser(prog="python -m benchmarks reservoir", description=__doc__)
     parser.add_argument("--blocks", type=int, default=1_000_000)
+    parser.add_argument("--trickle", type=int, default=1200, help="samples a step, once it is full")
     add_directory_options(parser)
     options = parser.parse_args(argv)
     directory = new_directory("reservoir", options.under)
@@ -132,7 +135,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     story, path = Story(directory, steps), directory / "run"
     with headrace.LocalRun(
         path,
-        simulation=command("rank", directory, steps),
+        simulation=command("rank", directory, steps, options.trickle),
         ranks=programs.RANKS,
         training=command("trainer", directory),
         stagers=2,
@@ -143,10 +146,11 @@ def main(argv: list[str]) -> dict[str, Any]:
         story.play(run)
     story.latest("")
     status, totals = headrace.status(path), headrace.Ledger.open(path).totals()
-    due, saved = (steps - 1) * programs.STEP_SAMPLES, saved_samples(path)
+    offered = steps * programs.STEP_SAMPLES + sum(int(n.read_text()) for n in directory.glob("trickled-*"))
+    due, saved = offered - programs.STEP_SAMPLES, saved_samples(path)
     result = {
         "blocks": max(line["blocks"] for line in story.lines),
-        "lost": due - saved + steps * programs.STEP_SAMPLES - totals["used"],
+        "lost": due - saved + offered - totals["used"],
         "longest_turn_ms": round(max(line["turn_ms"] for line in story.lines)),
         "longest_late_ms": round(max(line["late_ms"] for line in story.lines)),
         "longest_round_ms": round(max(line["round_ms"] for line in story.lines)),

@@ -1,7 +1,7 @@
 """The benchmark's processes: `python -m benchmarks.reservoir.programs PROGRAM DIRECTORY [ARGS]`.
 
-Roles are the real ones. A stager also times its loop, and a feeder cuts a block for each sample, so that a
-million take minutes, where one trainer would need an hour.
+Roles are the real ones. A stager also times its loop, and a feeder cuts a block for each sample of the
+filling, so that a million take minutes, where one trainer would need an hour.
 """
 
 import json
@@ -27,16 +27,20 @@ LOOK_S = 0.01
 FIGURES = "turn_ms", "cpu_ms", "late_ms", "round_ms"
 
 
-def rank(directory: Path, steps: str) -> None:
-    """Each step waits for its file, which paces it."""
+def rank(directory: Path, steps: str, trickle: str) -> None:
+    """Each step waits for its file, which paces it. Rank 1 then puts a trickle, so that rounds go on."""
     with headrace.Producer() as out:
         for step in range(int(steps)):
             while not (directory / f"step-{step}").exists():
                 time.sleep(LOOK_S)
             for rows in [LARGE_PUT] if out.rank else [1] * SMALL_PUTS:
                 out.put(step, x=np.zeros((rows, 4), "f4"))
+        rows, trickled = int(trickle) * out.rank, 0
         while not (directory / "end").exists():
             time.sleep(STEP_S)
+            if rows:
+                trickled += out.put(step := step + 1, x=np.zeros((rows, 4), "f4")).offered
+        (directory / f"trickled-{out.rank}").write_text(str(trickled))
 
 
 def trainer(_: Path) -> None:
@@ -50,8 +54,11 @@ def trainer(_: Path) -> None:
     trainer.close()
 
 
-def feeder(_: Path, *argv: str) -> None:
-    with patch("headrace.feeder.backlog.block_samples", lambda *_: 1):
+def feeder(directory: Path, *argv: str) -> None:
+    from headrace.feeder import backlog
+
+    usual, filled = vars(backlog)["block_samples"], directory / "filled"
+    with patch.object(backlog, "block_samples", lambda *sizes: usual(*sizes) if filled.exists() else 1):
         _role(argv)
 
 

@@ -51,7 +51,7 @@ def late(_):
 
 @tiny
 def reservoir(directory):
-    result = main("reservoir", f"--blocks 6000 --under {directory}")
+    result = main("reservoir", f"--blocks 6000 --trickle 0 --under {directory}")
     assert (result["blocks"], result["lost"]) == (6000, 0) and len(result["phases"]) == 6
 
 

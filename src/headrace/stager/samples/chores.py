@@ -8,6 +8,7 @@ use a block first has the sweeps applied to that one. So a sweep seems to have b
 sums. See journal/reservoir-sweeps.md.
 """
 
+import gc
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
@@ -17,6 +18,7 @@ from headrace.core.untracking import untracked_list
 from headrace.stager.samples.blocks import BlockPool, StoredBlock
 
 BLOCKS_A_TURN = 512  # about 15 ms
+AGED_AFTER_BLOCKS = 1 << 15  # of a sweep
 
 Chore = Iterator[None]  # it yields after each block
 
@@ -91,8 +93,10 @@ class Sweeps:
         walked = -1
         while walked != self._count:  # another may have begun meanwhile
             walked = self._count
-            for block in walk(self._pools()):
+            for done, block in enumerate(walk(self._pools())):
                 self.apply(block)
+                if done == AGED_AFTER_BLOCKS:  # or what it fills would still be young, and walked, when full
+                    gc.collect(1)
                 yield
         endings, self._endings, self._changes = self._endings, [], []
         for ending in endings:
