@@ -28,7 +28,7 @@ All stagers get the same orders, so they stalled together. The tests' reservoirs
 **A wrong guess about the collector.** The first cure was to collect only young objects, 200,000 at most. That gave turns of 120 to 220 ms as the reservoir filled, and of up to 898 ms in the retrain. The collector counts objects made less objects freed,
 so while blocks replace each other the young ones gather without limit. That is also the steady state of a full reservoir. Collecting by the clock would bound them, but would soon call every link old, and closed links leave cycles.
 
-**What still grows** is done in C: a copy of the list of blocks as a chore begins, NumPy's passes over the arrays, and a dictionary's resizing. The unseen buffer's surveys also still read every unseen block.
+**What still grows** is done in C: a copy of the list of blocks as a chore begins, NumPy's passes over the arrays, and the resizing of the dictionaries that must keep their order: the index by shape, and the undone samples' ranges. The unseen buffer's surveys also still read every unseen block.
 
 **The guard.** In every seed and story the simulator fails the product's code if it iterates a reservoir outside a chore (`tests/simulator/turns.py`). `tests/protocol/test_large_reservoir.py` also counts the blocks that each event reads,
 and `tests/simulator/test_slow_sweeps.py` makes sweeps outlast rounds amid faults.
@@ -50,6 +50,6 @@ and `tests/simulator/test_slow_sweeps.py` makes sweeps outlast rounds amid fault
 | Close | 230 (133) | 271 (75) | 124 (49) |
 | Samples lost; stagers lost | 0; 0 | 0; 0 | 0; 0 |
 
-**No run has met the target of 250 ms by the clock.** The last one's turns need at most 160 ms of a processor, and it has yet to be run on free cores. The heir's longest turns were not traced.
+None of those met the target of 250 ms by the clock. Nor did a run on a quiet machine, whose longest turns were all processor time: see [what they were](longest-turns.md).
 The bequest took 257 to 272 s, and the close 44 to 59 s with `carry_over_s = 300`. With the default of 30 s, on the same busy machine, a stager with 900,000 blocks saved a draw of 43 MB, and said that it had time for no more.
 In the first run the leaver also spent 35 s freeing its blocks as it exited, which it now leaves to the system.

@@ -166,7 +166,7 @@ def test_a_slow_lender_whose_rank_lags_and_whose_boxes_move_costs_nothing(slow_s
 
 
 def test_a_put_of_one_small_tile_needs_few_calls_however_many_boxes_touch_it():
-    """Its 18 boxes took 5,900, and a light load of such puts was dropped. The fixture's are counted too."""
+    """Its 18 boxes took 5,860, and a light load of such puts was dropped. The fixture's are counted too."""
     nodes, calls, side = Nodes(2), count(), 16
     declared = {"tile": (side, side), "halo": 1, "target_after": 1, "periodic": True}
     ranks = [nodes.rank(n, n % 2, domain=(4 * side, 8 * side), **declared) for n in range(4)]

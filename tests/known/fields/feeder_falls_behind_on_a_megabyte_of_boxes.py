@@ -1,17 +1,14 @@
-"""A feeder joins only about 150 boxes a second, and fewer once it is behind, so a light load of small boxes is dropped.
+"""A feeder joins only about 500 boxes a second on crowded cores, so a light load of small boxes is dropped.
 
 The promise (P1, docs/reference/guarantees.md): "A light load with no faults drops nothing."
 docs/reference/simulation.md lets a rank have "about 3,000" boxes in the steps of a window, and names no rate.
 
-What happens: four ranks on two nodes each put 32 boxes of 16 x 16 cells, ten times a second. That is 1.3 MB/s in all,
-and the trainer has nothing fresh most of the time. The feeders fall behind at once. The keep rate stays at 1, so after
-13 s the rings' records are used up, and every later step is dropped as `ring_full`. What waits then takes over a
-minute more to leave. The control puts the same tiles with ghosts and no `domain`, and keeps all.
+What happens: four ranks on two nodes each put 32 boxes of 16 x 16 cells, twenty times a second. That is 2.6 MB/s in all,
+and the trainer has nothing fresh most of the time. The feeders fall behind at once. The keep rate stays at 1, so the
+rings' records are used up, and later steps are dropped as `ring_full`. The control puts the same tiles with ghosts and
+no `domain`, and keeps all.
 
-The cause: feeder/spanning.py. Each put is assembled alone, with its own request to each lender, at about 7 ms. And
-`_tick`, which runs for every eight puts, calls `_keep_to_half`, whose `needed` walks all waiting assemblies for each
-ring once half of its slots are in use. That then takes half of the feeder's time. `_needs_from`, `bytes_due_before`
-and `Loans.lending` walk them too.
+The cause: feeder/spanning.py. Each put is assembled alone, with its own request to each lender.
 """
 
 import time
@@ -19,7 +16,7 @@ import time
 import _rig
 import numpy as np
 
-RANKS, BOXES, SIDE, STEPS, STEP_S = 4, 32, 16, 250, 0.1
+RANKS, BOXES, SIDE, STEPS, STEP_S = 4, 32, 16, 500, 0.05
 
 
 def simulate():
