@@ -2,15 +2,20 @@
 
 import sched
 from itertools import pairwise
+from random import Random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from headrace.core.messages import Assignment
+from headrace.core.messages import Assignment, Stocking
 from headrace.core.settings.config import MB, Config
 from headrace.feeder.sender import PATIENCE_S
 from headrace.stager.samples.gate import Gate
+from headrace.stager.samples.shuffle import Shuffler
+from headrace.stager.view import View
 from tests.protocol.rig import filled
+from tests.stager.test_replay_buffer import Shop
 
 
 class Rig:
@@ -54,6 +59,20 @@ def test_a_flood_that_queues_in_the_rings_does_not_switch_the_gate_off(age_s):
     rig.gate.note_arrival(age_s, 1000)
     rig.gate.shut_for(0.5)
     assert rig.gate.shut
+
+
+def test_a_stock_is_not_thinned_in_the_middle_of_a_sum():
+    view = View(Mock(now=lambda: 1.0, random=Random(1)), Mock(), Config(), 1, Mock())
+    view.assignment = filled(Assignment, stocking=Stocking(intakes={1: 10}, limit_s=2, step_s=1))
+    shuffler, shop = Shuffler(view, Mock()), Shop()
+    shop.buffer = shuffler.buffer
+    shop.add(0, 0, 200, 1)
+    shuffler.gate.shut_for(0.5)
+    shuffler.tick(idle=False)
+    assert shuffler.buffer.ready == 200
+    shuffler.gate.open()
+    shuffler.tick(idle=False)
+    assert shuffler.buffer.ready < 30
 
 
 @pytest.mark.parametrize("bytes_per_s", [50e6, 3e9])
