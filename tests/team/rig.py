@@ -8,6 +8,7 @@ import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from unittest import mock
 
 import torch
 
@@ -110,11 +111,18 @@ class Rig:
         return self.teams[-1]
 
     def finish(self, *teams):
-        """What is staged is not trained on, which could take long."""
         for team in teams:
             team.trains(1)
+        self.stop()
+        self.await_end(*teams)
+
+    def stop(self):
+        """A plain stop, with a short drain. A `patience_s` would also undo what a slow team holds."""
         (self.folder / f"finish-{self._first_step}").touch()
-        headrace.stop(self.directory, patience_s=0.5, wait=False)
+        with mock.patch("headrace.client.client.DRAIN_S", 0.5):
+            headrace.stop(self.directory, wait=False)
+
+    def await_end(self, *teams):
         for team in teams:
             assert not any(team.ends()), "\n".join(team.logs())
         self.run.wait(PATIENCE_S)

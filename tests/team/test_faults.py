@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import headrace
-from tests.team import habits
+from tests.team import habits, loop
 from tests.team.mixes import HIDDEN, Mix
 from tests.team.rig import Rig
 
@@ -89,6 +89,28 @@ def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_
         team.processes[1].kill()
         assert team.ends() == [1, -9] and "A teammate has ended" in team.logs()[0]
         rig.finish(rig.start("fsdp2"))
+    rig.check_against_plain_pytorch()
+
+
+def suffers_in_evaluate(script):
+    script.model.module.register_forward_pre_hook(
+        lambda module, _: None if module.training else script.strike("evaluate")
+    )
+    loop.train(script)
+
+
+def test_a_plain_stop_waits_for_the_only_team_to_end_its_evaluation(tmp_path):
+    rig = Rig(tmp_path, Mix(), checkpoint_every_s=1000)
+    with rig.running() as run:
+        (team := rig.start("ddp2", suffers_in_evaluate)).trains(2)
+        team.suffers("STOP-in-evaluate", 1)
+        rig.stop()
+        rig.until(lambda: run.closed or "is not answering" in (run.status().get("waiting_for") or ""))
+        os.kill(team.processes[1].pid, signal.SIGCONT)
+        rig.await_end(team)
+    ledger = headrace.Ledger.open(rig.directory)
+    assert all(version.survives for version in ledger.versions())
+    assert ledger.committed == max(rig.applied(team.name))
     rig.check_against_plain_pytorch()
 
 
