@@ -32,6 +32,8 @@ Of a real feeder's time, reading the ring has 15%, laying out and local boxes 18
 **Not built,** with my estimates from that profile. Lending whole small tiles in place of pieces would save a sixth, and needs a second form of answer. Several requests in one message would save under a tenth.
 One assembly for all of a rank's puts of a step would save nearly half, but a put's refusal, chance and room would then have to be told apart within it.
 
+**What it broke.** The one pass took boxes for tiles that an earlier box had finished, so [boxes that overlap lost their tiles](bug-2150-overlapping-boxes-lose-their-tiles.md). Those now go one at a time, and gain less.
+
 **A wrong guess.** I expected the remembered geometry to save a quarter. Finding the key costs a third of what it saves.
 
 **Test.** `test_a_put_of_one_small_tile_needs_few_calls_however_many_boxes_touch_it`, in `tests/spanning/test_crowding.py`.

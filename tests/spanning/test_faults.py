@@ -380,6 +380,15 @@ def test_boxes_that_do_not_fit_get_one_sentence(nodes, boxes, reason, words):
     assert set(nodes.totals()) == {reason}
 
 
+@pytest.mark.parametrize(
+    ("boxes", "tiles_a_step"),
+    [([((0,), (12,)), ((8,), (8,))], 5), ([((0,), (2,)), ((2,), (14,)), ((3,), (1,))], 4)],
+    ids=["by-its-own-box", "by-another"],
+)
+def test_a_finished_tile_is_sent_though_a_later_box_of_its_node_overlaps_it(boxes, tiles_a_step):
+    assert put_boxes(boxes, tiles((16,), (4,)), nodes=1, steps=2).totals() == {"sent": 2 * tiles_a_step}
+
+
 def test_a_gap_of_whole_tiles_gets_its_sentence_though_no_sample_needs_it():
     nodes = put_boxes([((0,), (4,)), ((8,), (4,))], tiles((12,), (4,)))
     assert nodes.totals() == {"sent": 6} and "no box has the cell (4,)" in nodes.sentences[0]

@@ -122,15 +122,19 @@ class PutAssembly:
             if len(rows) and (asked := (boxes.tobytes(), rows.tobytes())) != near[0]:
                 near = asked, boxes[self.near(boxes, rows)]
             left = self._own_first(step, near[1]) if len(rows) else []
+            do_overlap = False  # then each box is held only against the tiles that those before it left
             while left and len(rows) and not self.refusal:
-                some, left = left[: (count := boxes_at_once(len(rows)))], left[count:]
+                some = left[: 1 if do_overlap else boxes_at_once(len(rows))]
                 if found is None or found[0] != (some, rows.tobytes()):
                     found = (
                         (some, rows.tobytes()),
                         overlay(self.first.recipe, some, self.corners.take(rows, 0)),
                     )
+                if len(some) > 1 and (found[1].cells_by_tile > self._missing[step][rows]).any():
+                    do_overlap = True
+                    continue
                 self._take_boxes(step, some, rows, found[1])
-                rows = self._missing[step].nonzero()[0]
+                rows, left = self._missing[step].nonzero()[0], left[len(some) :]
             if len(rows) and not self.refusal:
                 self.refusal = self.loans.lack(step)
         return len(self._have) > had

@@ -79,7 +79,7 @@ class Overlay:
     """Some boxes, held against some tiles. It may be shared, so nothing in it is to be changed."""
 
     def __init__(self, recipe: Recipe, boxes: Indices, corners: Indices) -> None:
-        self._recipe, self._count = recipe, len(boxes)
+        self._recipe, self._count, self._tiles = recipe, len(boxes), len(corners)
         self.parts = _parts_of(recipe, boxes, corners)
 
     @cached_property
@@ -87,6 +87,11 @@ class Overlay:
         """Each box's number of parts, and each part's cells and signature."""
         _, boxes, at, extent, _ = self.parts
         return np.bincount(boxes, minlength=self._count).tolist(), extent.prod(0), signatures(at, extent)
+
+    @cached_property
+    def cells_by_tile(self) -> Array:
+        """A cell that several boxes have counts once for each."""
+        return np.bincount(self.parts.rows, self.sums[1], self._tiles)
 
     @cached_property
     def to_lend(self) -> list[list[tuple[LentPiece, Indices]]]:
