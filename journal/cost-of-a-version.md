@@ -29,3 +29,16 @@ At 47755d6b it gave 166 to 205, in turn with those, so the fixes between the two
 - Slices in parts took the gradients' lane from 75 ms to 36. In the flood the samples took most of what that freed.
 - A batch had 62 to 64 fresh samples of 64 before, and 62.5 to 63.8 with all. With the larger blocks alone it had 56 to 60.
 - The share of gradients that counted was 0.95 to 1 before, and 0.99 to 1 with all.
+
+## What must not get slower
+
+**Measured** on a quiet machine, 4689f869 in turn with 466c4ed5, three runs each. In the last run of 466c4ed5 the host took cores away.
+
+| | 4689f869 | 466c4ed5 |
+|---|---|---|
+| `step --only general_25m`, a version, ms | 618, 604, 602 | 605, 608, 607 |
+| `weather --only thin --seconds 20`, the share | 0.682, 0.687, 0.683 | 0.683, 0.684, 0.669 |
+| A trainer's ms a version with four tensors | 12.3, 11.6, 12.2 | 12.2, 13.9, 12.7 |
+| With [600 tensors](many-tensors.md), beyond a plain loop's | 79, 82, 74 | 25, 34, 30 |
+
+So 600 tensors cost **0.38** of what they did (0.31 to 0.41), which misses the target of 0.25. On the busy machine where that change was made, two of three runs had met it.

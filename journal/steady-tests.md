@@ -233,3 +233,8 @@ Most likely the member's supervisor came first, which calls until it votes. A se
 Nine cases of `tests/plugin/test_twins.py` failed in one whole run, and passed in another of the same commit. Each wants a writer that prints nothing, and got SST's verbose log.
 `VerboseLog` set `SstCPVerbose` and never took it back, and one test of the bridge opens it in pytest's own process. Idle workers steal tests, so the two share a worker only now and then.
 Run in that order, the same nine fail each time. `VerboseLog` now restores the variable, and `tests/conftest.py` restores the whole environment after every test. A survey of what else tests leave changed found the collector's thresholds, the handler of SIGTERM and the hook for exceptions, which it restores too. A bridge starts its writer before its first stream, so no user's writer was affected.
+
+## A witness that had seen nothing
+
+`test_no_keeper_takes_charge_and_status_names_the_witness[feeder-0]` failed once the changes for speed had moved the simulator's draws. It killed the keepers as soon as the trainer was shown a later commit, 0.15 s into their term.
+The feeder had yet to dial them, so its last assignment was older than the backup, and it knew no better. The test now also waits until the feeder has been told of a later segment. Its assertions are unchanged.

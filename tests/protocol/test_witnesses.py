@@ -10,7 +10,15 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import Assignment, Committed, FeederJoin, Heartbeat, StagerJoin, Unavailable
+from headrace.core.messages import (
+    Assignment,
+    Committed,
+    FeederAssignment,
+    FeederJoin,
+    Heartbeat,
+    StagerJoin,
+    Unavailable,
+)
 from headrace.core.messages import testimony as said
 from headrace.core.stored.records import MARKS, CommitPointer, EarlierRun, FileRef, TermStart
 from headrace.protocol.log import peers as events
@@ -40,8 +48,9 @@ def commit_and_put_back(run):
     keys = etcd.revision, dict(etcd.keys)
     disks = [copy.deepcopy((each.files, each.pointer, each.mark)) for each in platters]
     run.start(*KEEPERS)
-    version = run.version
+    version, segment = run.version, run.pointer.segment.number
     run.until("a later commit is shown", lambda: run.loop("trainer-0").driver.committed > version, 20)
+    run.until("the feeder is told", lambda: run.seen(FeederAssignment, lambda news: news.segment > segment))
     run.kill(*KEEPERS)
     run.wait(0.1)
     etcd.revision, etcd.keys = keys
