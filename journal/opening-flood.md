@@ -15,7 +15,7 @@ While the stagers thin their stock, the leader tells the feeders the rate that t
 
 - **It guesses nothing.** It rests on the verdict by which stagers thin, so a light load never meets it. Nor does a drain, a run with no trainers, `stock = "memory"`, or a held-out step.
 - **Chances stay true.** Priorities are a random order, and a block's chance is multiplied by its exact share of its stretch. The policy's and the simulation's weights count as they do at the rank.
-- **It goes block by block.** To thin a whole put at once would free its ring sooner, but a feeder that inherits the ring could not know the rest's chance. Now an heir can be wrong about one block at most.
+- **It goes block by block.** To thin a whole put at once would free its ring sooner, but a feeder that inherits the ring could not know the rest's chance. The block is marked as sent when its companions are dropped, so [an heir sends none of it](bugs/bug-3117-an-heir-gives-a-block-a-wrong-chance.md).
 - **The stretch is fixed before the block is cut.** My first version dropped what followed the block. A block of ragged samples ends early when it is too large, so that would have thinned large samples more.
 - **A factor of two,** since otherwise every dip of a steady rate would cost the slower feeders samples, and no rise would give any back.
 

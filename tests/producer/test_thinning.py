@@ -1,8 +1,12 @@
 """Once an overload is proved, a feeder sends of its waiting puts only what the keep rate would have kept."""
 
+from contextlib import suppress
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
+from headrace.core.columns import Columns
 from headrace.core.samples import Holdout, PutId
 from tests.meshes.bench import Bench
 
@@ -47,6 +51,25 @@ def test_the_heir_of_a_ring_gives_the_rest_their_true_chance():
     bench.drain()
     assert bench.chances[0] < bench.chances[-1] == 1
     assert stood_for(bench.chances) == pytest.approx(receipt.kept)
+
+
+@pytest.mark.parametrize("rows_sent", [0, 8])
+def test_an_heir_sends_none_of_a_block_whose_companions_were_thinned(rows_sent, monkeypatch):
+    """It cannot know their chance. The feeder dies before it cuts the block, or after a part of it."""
+    bench = Bench()
+    receipt = bench.put(0, "rows", x=ROWS)
+    bench.backlog.wanted_chance = lambda _: 0.25
+    monkeypatch.setattr("headrace.feeder.backlog.block_samples", lambda *_: 63)
+    with monkeypatch.context() as patch, suppress(InterruptedError):
+        if rows_sent:
+            patch.setattr("headrace.feeder.held_put.MAX_BLOCK_BYTES", ROWS[:rows_sent].nbytes)
+        else:
+            patch.setattr(Columns, "cut", Mock(side_effect=InterruptedError))
+        bench.drain(blocks=1)
+    bench.new_feeder()
+    bench.drain()
+    assert bench.chances.count(0.25) == rows_sent
+    assert bench.chances.count(1) == receipt.kept - 4 * 63  # a block of 63 stood for those
 
 
 def test_the_rarer_samples_that_the_simulation_gave_a_weight_are_thinned_less():

@@ -211,13 +211,14 @@ class HeldPut:
         """Drops as many of the next samples as one block stands for, if that share is to be sent of `left`.
 
         Priorities are a random order, so this is a fair draw. It goes by blocks, since the ring cannot tell
-        an heir that the rest have another chance.
+        an heir that the rest have another chance. So the drop marks the block as sent too: see `_advance`.
         """
         wanted = max(1, round(share * left))
         count = _evenly(wanted, samples)
-        if thinned := count * left // wanted - count:
-            self._drop_next(thinned, Reason.THINNED)
-        self._thinned_to, self._thinned_share = self._chunks[0].sent + count, count / (count + thinned)
+        stretch = count * left // wanted
+        self._thinned_to, self._thinned_share = self._chunks[0].sent + stretch, count / stretch
+        if stretch > count:
+            self._drop_next(stretch - count, Reason.THINNED)
 
     def tell_of_unmatched(self, unmatched: int, rows: int, where: str, fix: str) -> None:
         """The ledger counts samples, and calls these used. So only this shows that some rows are not."""
@@ -273,7 +274,7 @@ class HeldPut:
         chunk = self._chunks[0]
         span, bytes_before = Span(self.put, chunk.sent, chunk.sent + count), chunk.unsent_bytes
         if self.is_in_ring:  # or else the slot may be another chunk's
-            self.reader.mark_sent(chunk.slot, span.hi, self._event_buffer.writer)
+            self.reader.mark_sent(chunk.slot, max(span.hi, self._thinned_to), self._event_buffer.writer)
         chunk.sent = span.hi
         self.unsent -= count
         self.unsent_bytes -= bytes_before - chunk.unsent_bytes
