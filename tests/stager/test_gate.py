@@ -8,10 +8,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from headrace.core.messages import Assignment, Stocking
+from headrace.core.messages import Assignment, Hello, Stocking
 from headrace.core.settings.config import MB, Config
 from headrace.feeder.sender import PATIENCE_S
-from headrace.stager.samples.gate import Gate
+from headrace.stager.samples.gate import URGENT_S, Gate
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.view import View
 from tests.protocol.rig import filled
@@ -134,3 +134,29 @@ def test_slow_blocks_take_only_what_the_buffer_lends_and_silent_ones_make_way(tr
         read = sum(not link.held for link in links if link not in cut)
         assert 48 * MB * (read - 1) <= rig.gate.borrowed_bytes <= 100 * MB
     assert links[-1].held == (not cut) == bool(trickle)
+
+
+def test_an_urgent_greeting_opens_the_gate_for_a_while():
+    host = Mock(now=lambda: 1.0, random=Random(1))
+    view = View(host, Mock(), Config(), 1, Mock())
+    view.clock = Mock(return_value=1.0)
+    gate = (shuffler := Shuffler(view, Mock())).gate
+    for urgent in False, True:
+        gate.shut_for(0.5)
+        shuffler.accept(Mock(), Hello(7, 1, "samples", urgent=urgent))
+        gate.shut_for(0.5)
+        assert gate.shut != urgent
+    view.clock.return_value += URGENT_S
+    gate.shut_for(0.5)
+    assert gate.shut
+
+
+@pytest.mark.parametrize("urgent", [False, True])
+def test_a_large_block_after_an_urgent_one_is_read_to_its_end(urgent):
+    rig = Rig(step_s=2)
+    (link,) = announcing(rig, [48], 100)
+    rig.gate.heed(link, True)
+    rig.gate.heed(link, urgent)
+    rig.sleep(5 * URGENT_S)
+    rig.gate.shut_for(0.5)
+    assert link.held != urgent

@@ -11,6 +11,7 @@ from random import Random
 from headrace.core.samples import PutId
 from headrace.core.stored.records import Reason
 from headrace.feeder.held_put import HeldPut, OutgoingBlock, block_samples
+from headrace.feeder.ring_use import SPARE_SHARE
 from headrace.ring.reader import RingReader
 
 MIXED_PUTS = 64  # only the oldest compete, which bounds the work for each block
@@ -67,6 +68,10 @@ class Backlog:
     @property
     def _rooms(self) -> float:
         return PUT_OBJECTS_BYTES * (len(self._puts) + len(self._copies)) / self.objects_room_bytes
+
+    @property
+    def is_tight(self) -> bool:
+        return self._rooms > 1 - SPARE_SHARE
 
     def _is_full(self) -> bool:
         if self._rooms < 1 or self._copies:

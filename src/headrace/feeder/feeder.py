@@ -29,6 +29,7 @@ from headrace.core.stored.forgetting import Recanted
 from headrace.core.stored.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog, reach
 from headrace.feeder.node_demand import NodeDemand, RankDemand
+from headrace.feeder.ring_use import SPARE_SHARE
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.spanning import Spanning
@@ -160,6 +161,16 @@ class Feeder:
     @property
     def _burst_bytes(self) -> float:
         return float(sum(source.burst_bytes for source in self._sources if not source.ended))
+
+    @property
+    def _is_short_of_room(self) -> bool:
+        """For further puts: in a ring, for their objects, or in what the rings of ended ranks must share."""
+        if self._backlog.is_tight or any(source.is_tight for source in self._sources):
+            return True
+        touched_bytes = sum(source.reader.touched_bytes for source in self._left_at if source.holds_samples)
+        running = (source for source in self._sources if touched_bytes and not source.ended)
+        room = self.ring_memory_bytes - sum(source.reader.touched_bytes for source in running)
+        return touched_bytes > (1 - SPARE_SHARE) * room
 
     def _wanted_chance(self, put: PutId) -> float:
         """Under overload, the stagers would thin whatever a put that still waits has beyond this."""
@@ -341,6 +352,7 @@ class Feeder:
                     news.feeders,
                     load,
                 )
+            self._sender.is_urgent = not self._news.overload_rate and self._is_short_of_room
             self._sender.wake()
 
     def _steer(self, source: RingSource) -> None:

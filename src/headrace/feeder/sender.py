@@ -90,6 +90,7 @@ class Sender(Receiver):
         self._ticking = self._pumping = False
         self._warned_of_bytes = 0  # the last sample that the log has called too large
         self.step_bytes = 0.0  # what the node usually keeps of a step
+        self.is_urgent = False  # as in Block
 
     @property
     def busy(self) -> bool:
@@ -253,6 +254,7 @@ class Sender(Receiver):
             sent_at=self._host.now(),
             weight=outgoing.weight,
             attempt=outgoing.put.reader.attempt_of(outgoing.span.put.incarnation),
+            urgent=self.is_urgent,
         )
         lane.link.send(block, *outgoing.parts)
         outgoing.parts = []  # so the next block is cut into the same memory, which is mapped and in the cache
@@ -288,7 +290,7 @@ class Sender(Receiver):
 
     def _dial(self, member: Member) -> None:
         link = self._host.dial(member.intake, self, bulk=True)
-        link.send(Hello(self._feeder, member.id, "samples", self._host.now()))
+        link.send(Hello(self._feeder, member.id, "samples", self._host.now(), self.is_urgent))
         self._lanes[link] = _Lane(link, member.id, self._clock())
 
     def _active(self) -> int:

@@ -38,6 +38,7 @@ from headrace.core.stored.records import (
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.held_put import HeldChunk, HeldPut
 from headrace.feeder.node_demand import NodeDemand, RankDemand
+from headrace.feeder.ring_use import RingUse
 from headrace.feeder.spanning import Spanning
 from headrace.feeder.weights import PutWeights, WeightedOrder
 from headrace.feeder.windows import WholeCopy, Windows
@@ -93,6 +94,7 @@ class RingSource:
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
+        self._bytes_use, self._slots_use = RingUse(), RingUse()
         self._is_beginning = False  # its incarnation has opened, and has yet to put
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
@@ -133,6 +135,16 @@ class RingSource:
     @property
     def holds_samples(self) -> bool:
         return self._held_puts > 0
+
+    @property
+    def is_tight(self) -> bool:
+        """Whether this run ties up so much of the ring that the rank's next steps may not fit."""
+        if self.ended or self._stopped:
+            return False
+        reader = self.reader
+        share = 0.5 if reader.sharing and reader.sharing.is_shared else 1.0  # see RingClaims.laggards
+        room_bytes, slots = share * reader.room_bytes, share * reader.geometry.slots
+        return self._bytes_use.is_tight(room_bytes) or self._slots_use.is_tight(slots)
 
     @property
     def burst_bytes(self) -> float:
@@ -394,6 +406,7 @@ class RingSource:
         self._note_start(put.incarnation)
         self._note_beginning(put.step)
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
+        ring_bytes, slots = sum(chunk.nbytes for _, chunk in chunks), 1 + len(chunks)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         cells = particle_bytes = 0  # of its box, if the kind has a domain
         weights = None
@@ -436,8 +449,12 @@ class RingSource:
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
             self._settle(place, staged=all_here and all_taken)
+            self._bytes_use.give_back(ring_bytes)
+            self._once_durable.append((event_buffer.last_batch, partial(self._slots_use.give_back, slots)))
 
         self._held_puts += 1
+        self._bytes_use.take(step, ring_bytes)
+        self._slots_use.take(step, slots)
         if recipe:
             self._take_whole(place, entry, put, recipe, cells, unsent, on_gone, weights)
         elif unsent:

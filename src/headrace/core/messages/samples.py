@@ -45,6 +45,7 @@ class Hello(Message):
     to: int
     lane: Lane
     sent_at: Amount | None = None  # as in Block
+    urgent: bool = False  # likewise
 
 
 MOST_DEATHS_NOTED = 256  # for one block
@@ -72,6 +73,7 @@ class Block(Cargo):
     failed: Annotated[tuple[Natural, ...], Meta(max_length=FATAL_TRIALS)] | None = None
     weight: Weight = 1  # that the simulation gave its samples
     attempt: RankAttempt | None = None
+    urgent: bool = False  # its feeder would lose samples by waiting: see stager/samples/gate.py
 
 
 class Taken(Message):

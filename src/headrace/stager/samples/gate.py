@@ -3,8 +3,9 @@
 A step of the simulation arrives as a burst, and a round that meets one takes several times as long. Two
 rules prevent that. The *gate* is shut from a trainer's gradient until its next batch begins, and no samples
 are read, passed on or thinned meanwhile. Trainers then compute for a while, and that is the time for samples.
-The gate stays open if their stock is too small to afford the wait. So it never starves them, and a load that
-they can keep up with has left the rings by its next step. See journal/gate-stays-on.md.
+The gate stays open if their stock is too small to afford the wait, so it never starves them. It also stays
+open while blocks are *urgent*: their feeder is short of room, and no overload is proved. So it does not cost
+a burst that the link could carry. A block is still urgent on its second hop. See journal/gate-stays-on.md.
 
 Shutting the gate does not stop what has been sent already. So all senders together have *credit* for only
 as many bytes as this stager takes in a moment, and the rest of a burst waits in the ranks' rings, where it
@@ -29,6 +30,7 @@ MIN_COMPUTE_S = 0.005
 REASSURE_EVERY_S = 0.15  # well within a feeder's patience
 # The gate stays shut for at most this share of the simulation's step, within these bounds.
 SHUT_SHARE, SHUT_BOUNDS_S = 0.5, (0.15, 1.0)
+URGENT_S = 1.0  # for which it stays open after an urgent block
 
 QUEUE_S = 0.025  # the credit is what arrives in this time, at the best recent rate
 LEAST_CREDIT_BYTES = 2 * MB
@@ -55,6 +57,8 @@ class Gate:
         self.waiting: dict[Link, int] = {}  # with the bytes of its large block
         self._arriving: dict[Link, LargeBlock] = {}
         self._shuttings = 0
+        self._urgent: set[Link] = set()  # by their last word
+        self._urgent_until = -math.inf
         self._counted_from, self._counted_bytes, self._best_bytes_per_s = 0.0, 0, 0.0
 
     @property
@@ -68,6 +72,7 @@ class Gate:
 
     def forget(self, link: Link) -> None:
         self._links.pop(link, None)
+        self._urgent.discard(link)
         self.end_turn(link)
 
     def expect(self, link: Link, nbytes: int) -> None:
@@ -123,9 +128,22 @@ class Gate:
         self._counted_bytes += nbytes
         self._best_bytes_per_s = max(self._best_bytes_per_s, self._counted_bytes / RATE_OVER_S)
 
+    def heed(self, link: Link, is_urgent: bool) -> None:
+        """What its greeting or its latest block says."""
+        if not is_urgent:
+            return self._urgent.discard(link)
+        self._urgent.add(link)
+        self._urgent_until = self._view.clock() + URGENT_S
+        self.open()
+
+    @property
+    def _is_urged(self) -> bool:
+        """One large block may take longer than URGENT_S."""
+        return self._view.clock() < self._urgent_until or not self._urgent.isdisjoint(self._arriving)
+
     def shut_for(self, compute_s: float) -> None:
         """For at most twice the time that the trainer has just left us, so it is open a third of the time."""
-        if self.shut or compute_s < MIN_COMPUTE_S:
+        if self.shut or compute_s < MIN_COMPUTE_S or self._is_urged:
             return
         self._set(shut=True)
         self._shuttings += 1

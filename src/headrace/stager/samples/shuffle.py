@@ -336,6 +336,7 @@ class Shuffler:
             link.close()
         else:
             self.gate.watch(link)
+            self.gate.heed(link, hello.urgent)
             if hello.sender not in self._view.members:
                 self._feeder_links.add(link)
             self._inlets[link] = Inlet(self, self._view, link, hello)
@@ -378,6 +379,7 @@ class Shuffler:
             arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
             self._shuffle()
+        self.gate.heed(arrival.inlet.link, arrival.block.urgent)
         self._admit()
 
     def resize(self) -> None:
