@@ -3,7 +3,8 @@
 **The problem.** A stager's *gate* is shut from its trainer's gradient until the next batch begins, so that no samples are read in the middle of a sum.
 One block that had waited three quarters of a step switched it off, for fear of full rings. In a flood every block has waited so long, so the gate was off just when it was needed.
 
-**The decision.** That rule is gone, and nothing replaces it. The gate also stays open while the stock is under two batches, and that is enough: trainers never starve, so a load that they can keep up with has left the rings by its next step.
+**The decision.** That rule is gone. The gate also stays open while the stock is under two batches: trainers never starve, so a load that they can keep up with has left the rings by its next step.
+We thought that enough, and were wrong: a burst above their pace overflowed small rings ([bug 2149](bugs/bug-2149-shut-gate-drops-a-burst.md)). So a feeder that is short of room now says so, and the gate stays open while it does. The figures here are from before that.
 Thinning, handovers and the weighing of replays now wait for the gate too. Only a stager that is idle or lags hands over at any time.
 
 Every figure below is from real processes on one busy machine, with `full-1m.toml`'s samples, and is one for each run. *Large* is the shape of `benchmarks version`: 30 stagers and 120 feeders on ten cores.
@@ -33,7 +34,7 @@ It therefore came together with links by load and thinning at the feeder ([N92](
 
 The small case has links that barely carry what training uses, and there the gate still costs some fairness.
 
-**Small rings lost nothing.** These had those uneven ranks and trainers, 16 feeders, 200 Mbit/s and one sample a block. The load is over the pace that the trainers had in that run.
+**Small rings lost nothing, under a load below the trainers' pace.** These had those uneven ranks and trainers, 16 feeders, 200 Mbit/s and one sample a block. The load is over the pace that the trainers had in that run.
 
 | Step; ring | Load: old; new | Ticks in which the old rule held the gate open | Dropped: old; new |
 |---|---|---|---|
@@ -56,7 +57,7 @@ Under such a load the stock is seldom two batches, so the gate is mostly open an
 
 Presumably what is kept out of the tail then shares the link with the slices that leave during the next backward pass. That was not traced.
 
-**A stock of a whole step, as the condition for the old rule,** was not built. It needs the intake, which is unknown in a run's first seconds, and the runs above showed nothing for it to guard.
+**A stock of a whole step, as the condition for the old rule,** was not built. It needs the intake, which is unknown in a run's first seconds, and the runs above, which had no burst, showed nothing for it to guard.
 
 ## The rest of a block's way through a stager
 
