@@ -48,7 +48,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
-| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, both targets with faults and their bias by rank, in runs whose network had cuts (8113). The calm target was met, but by the older code too, on quieter hosts than [before](where-the-time-goes.md). On 128, the calm ratio to the peer. A lossy node (N84), `stream`, and the cutting of small tiles. | [on machines](shorter-versions-on-machines.md), [deaths and pauses](deaths-and-pauses.md), [stolen time](stolen-time.md#what-stands-in-the-way-of-each-target), [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, every pace with a cut (8113), the gap at a row's death, the bias at 6 M and a rank's longest step. Calm at 6 M has no run without a cut. Calm at 1 M is at the line, as the older code was on those hosts, which were quieter than [before](where-the-time-goes.md). On 128, the calm ratio to the peer. A lossy node (N84), `stream`, and the cutting of small tiles. | [what stands in the way](shorter-versions-on-machines.md), [deaths and pauses](deaths-and-pauses.md), [stolen time](stolen-time.md#what-stands-in-the-way-of-each-target), [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | A stager's processor time | Its tail. Most of what is left is the interpreter's, with no hot spot. | [the cost of a version](cost-of-a-version.md), [slices in parts](slices-in-parts.md), [the gate](gate-stays-on.md) |
 | Many tensors | A trainer's time beyond a plain loop's. What is left is mostly cache misses on PyTorch's records, and hooks. A group for each parameter gains little. | [many tensors](many-tensors.md) |
 | Fast links | Half of tuned Gloo's rate, for a target of twice. libfabric was not begun. | [the exchange](exchange-roofline.md) |
