@@ -65,7 +65,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** a GPU since 47755d6b, and several GPUs; 512 machines, and 448 whose hosts are busy; slices in parts with real teams or narrow wires; small tensors on ARM, or under a PyTorch before 2.13; the modelled grids of 512 and 2,048; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+**Not checked on the present code:** a GPU since 47755d6b, and several GPUs; 512 machines, and 448 whose hosts are busy; slices in parts with real teams or narrow wires; small tensors on ARM, or under a PyTorch before 2.13; the modelled grids of 512 and 2,048; on machines, [the gate that opens for a feeder that is short of room](bugs/bug-2149-shut-gate-drops-a-burst.md); the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
 Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 150 of 245 promises. Its D13 can miss a brief overload, and accepts `thinned` from a buffer that is full in bytes unless `stock = "memory"`: [why both stay](replays-in-the-check.md#gaps-in-the-judges). The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_stripes.py` runs without detours. [N245](bugs/bug-n245-a-trickle-rests-a-sound-card.md) is mended on made-up readings only, so nothing checks on real sockets that detours leave a trickling link alone.
 The outside check has too few stagers for slices in parts, and I8 does not hold a slice of the mean against its parts. It counts V9 as checked for a model that is too small to step ahead. `test_a_stagers_messages_grow_no_faster_than_its_row` counts parts: at 1 M, the slices more than double from 512 stagers to 2,048.
