@@ -15,10 +15,10 @@ from multiprocessing import get_context
 from multiprocessing.connection import Connection
 
 import numpy as np
-from adios2 import bindings as adios
 
 from benchmarks.harness.records import Desk
 from benchmarks.harness.workload import Workload
+from benchmarks.sst.bindings import adios
 from benchmarks.sst.launch import Tuning, await_stream, die_with_parent, warm_heap
 from benchmarks.sst.pieces import Bytes, Piece, most_bytes
 

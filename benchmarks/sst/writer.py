@@ -4,10 +4,10 @@ import math
 from typing import Any
 
 import numpy as np
-from adios2 import bindings as adios
 
 from benchmarks.harness.records import Desk
 from benchmarks.harness.samples import Integers, make_keys
+from benchmarks.sst.bindings import adios
 from benchmarks.sst.launch import Tuning, await_stream, warm_heap
 from benchmarks.sst.pieces import Piece, most_bytes
 

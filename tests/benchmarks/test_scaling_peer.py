@@ -2,7 +2,11 @@
 
 import multiprocessing
 import socket
+import subprocess
+import sys
 import time
+
+import pytest
 
 from benchmarks.harness.records import Desk
 from benchmarks.harness.workload import WORKLOADS, load_workload
@@ -31,3 +35,9 @@ def test_a_training_machine_gets_the_contact_files_and_follows_the_counters(tmp_
             time.sleep(0.01)
     copies = [(training.directory / f"stream-{rank}.sst").read_text() for rank in range(ranks)]
     assert copies == [f"contact {rank}" for rank in range(ranks)]
+
+
+def test_the_peers_ranks_carry_no_pytorch_and_its_trainers_can():
+    pytest.importorskip("adios2")
+    code = "import sys, benchmarks.sst.roles; assert 'torch' not in sys.modules; import torch"
+    subprocess.run([sys.executable, "-c", code], cwd=WORKLOADS.parents[1], check=True)
