@@ -62,15 +62,19 @@ reader asks only for rounds of pieces that are complete. The peer now sends its 
 
 `python -m benchmarks scaling machine --system peer` runs it with no shared file system (`scaling/peer.py`). The one simulation machine relays
 the streams' contact files and counters over TCP. Machines that were started from one image would give SST twins, so each first uses up pids
-until it is in a range of its own. Readers open about one stream a second, so 32 ranks need a `--start` that is a minute or more ahead.
+until it is in a range of its own. 32 ranks on two cores need a `--start` that is 40 s ahead.
 
 In network namespaces on one machine, with 16 trainers capped at 800 Mbit/s and `machines.toml`, DDP's step ended 495 ms after the backward pass
 with buckets of 4 MB, which is one layer, and 881 ms after it with 25 MB. Those are medians of only four and two versions.
 
 ### Behind a slow link
 
-With [faults on machines](where-the-time-goes.md#the-peer) the peer made no version, and we took it that its streams had not opened. They take 0.19 s each, since SST's handshake waits four times for a delayed acknowledgement.
-But a reader that is alone in its process has every piece pushed to it, whether it wants it or not. Behind a slow link, the opening flood then stands ahead of its first batch, and DDP waits for that.
+With [faults on machines](where-the-time-goes.md#the-peer) the peer had not opened its streams in time. We found two things in its way.
+
+**Its ranks imported PyTorch,** because ADIOS2's package does so if it can. On two cores, 32 of them then took 50 to 100 s and 6 GB to open, and two calm runs on machines missed their windows. `sst/bindings.py` prevents that, and 40 s were then enough.
+The streams themselves take 0.19 s each, since SST's handshake waits four times for a delayed acknowledgement.
+
+**Pieces were pushed.** A reader that is alone in its process has every piece pushed to it, whether it wants it or not. Behind a slow link, the opening flood then stands ahead of its first batch, and DDP waits for that.
 
 In namespaces, with 4 trainers, 32 ranks, `full-1m.toml`'s three faults and one run of 20 s each:
 
@@ -79,7 +83,8 @@ In namespaces, with 4 trainers, 32 ranks, `full-1m.toml`'s three faults and one 
 | As it was | 2 | 4,652 | 12.9 |
 | `unseen_mb=24` | 0 | | 12.0 |
 | `SpeculativePreloadMode=OFF` | 8 | 2,479 | 4.0 |
-| Both | 8 | 2,213 | 0.01 |
-| **Both, and BBR for Gloo** | 9 | **2,156** | 0.03 |
+| **Both** | 8 | **2,213** | 0.01 |
+| Both, and BBR for Gloo | 9 | 2,156 | 0.03 |
 
-`unseen_mb` keeps a loader's stock to little more than one burst, so that its link carries only what is trained on. The 32 ranks also touch 6 GB before they open, which took most of a minute on two shared cores. So give a `--start` that is 70 s ahead.
+`unseen_mb` keeps a loader's stock to little more than one burst, so that its link carries only what is trained on.
+[On 128 machines](shorter-versions-on-machines.md) both settings won in calm too, and BBR gained nothing. So give the peer `--sst SpeculativePreloadMode=OFF unseen_mb=24` there.

@@ -3,6 +3,7 @@
 **With 448 training machines, a version of 1 M parameters takes 2.3 times the limit, and one of 6 M takes 1.35 times.** With 128 it is 1.3 and 1.05 times.
 The machines mostly wait for a few whose hosts take their cores away. The leader cannot cut those off, since a change of plan repeats the whole sum.
 Every figure is **measured, from one run.** Speeds vary between runs, and the cores by a factor of 2.6 between machines. `benchmarks/results/where-the-time-goes.json` has every run that could be judged.
+[Later runs](shorter-versions-on-machines.md) have the newer table. On machines with less steal, much the same code took 1.37 times the limit.
 
 ## The questions, written before the machines were borrowed
 
