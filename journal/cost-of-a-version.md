@@ -42,3 +42,25 @@ At 47755d6b it gave 166 to 205, in turn with those, so the fixes between the two
 | With [600 tensors](many-tensors.md), beyond a plain loop's | 79, 82, 74 | 25, 34, 30 |
 
 So 600 tensors cost **0.38** of what they did (0.31 to 0.41), which misses the target of 0.25. On the busy machine where that change was made, two of three runs had met it.
+
+## Against the release
+
+**Measured** on a quiet machine, 4689f869 in turn with 99492bfb, three runs each. The host took cores away in the first run of 4689f869.
+
+| ms a version | 4689f869 | 99492bfb | Medians' ratio | Target |
+|---|---|---|---|---|
+| A stager, in the flood | 623, 178, 206 | 90, 70, 72 | **0.35** | 0.3 |
+| A stager, steady | 161, 130, 154 | 69, 73, 69 | **0.45** | 0.35 |
+| Its tail, steady | 78, 49, 59 | 21, 22, 20 | 0.35 | 15 ms |
+| A version, steady | 951, 799, 846 | 667, 690, 666 | 0.79 | |
+| MB in, steady | 16.0, 17.0, 17.2 | 12.6, 12.8, 12.6 | 0.74 | 13 MB |
+
+Both ratios miss. The [urgent blocks](bugs/bug-2149-shut-gate-drops-a-burst.md) came after this race, and have been timed only on a busy machine.
+
+**What stands in the way.** Steady, a metered stager spends 43 ms on gradients, 14 on samples, 12 in the loop and its ticks, 7 on control and 5 on dials and its trainer. Metering adds about 12 to their sum.
+So the gradients are now half of it. They take 201 messages, since [145 made the mean later on capped links](slices-in-parts.md), and their time is spread evenly over the interpreter, with no hot spot. What is left to try is a native loop for a round's slices.
+
+## Wrong guesses
+
+- That a cheaper stager makes a version shorter on machines. With little stolen time it did not, in calm: see [the runs on machines](shorter-versions-on-machines.md).
+- That the gate's age rule guarded only light loads in small rings. It also guarded a burst, which lost a quarter of its samples until feeders said when they are short of room.
