@@ -548,6 +548,8 @@ class Coordinator:
         cut = find_cut(planned.attempt, statuses, self.routes, gaps, offering, slow.relieved)
         slow.relieve(cut.ends, membership.seen, self.times.round_s(statuses), now)
         quarantined = self._quarantine.blame(stage, cut, self.routes.present, offering, self.version, now)
+        if quarantined and membership.is_large:
+            self._quarantine.lengthen(now - planned.at, len(membership.seen), now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         notices = _tell_of_slow(cut.ends & slow.relieved, set(), slow, membership)

@@ -59,6 +59,7 @@ FEWEST_SKIPPED, MOST_SKIPPED = 3, 6  # heartbeats in a row
 LATE = 1.25  # times the last gap between versions
 
 FIRST_QUARANTINE_S, LONGEST_QUARANTINE_S = 1.0, 4.0
+LONGEST_LARGE_QUARANTINE_S = 20.0  # well within the time for which a drain waits for a stager's samples
 SAME_CUT_S = 3.0
 IN_STEP_VERSIONS = 4
 
@@ -628,7 +629,8 @@ class Quarantine:
     When an attempt stands still, each stager says whose slices it lacks and whom it cannot reach. The cut's
     far side is quarantined (reach.py), and one end of each gap that is left. If the next attempt stands still
     too, all but one side of the cut are added (cuts.py). They come back together a few seconds later, and if
-    the cut is still there they all go again.
+    the cut is still there they all go again. In a large grid a stall costs far more than a few stagers'
+    gradients, so those stay out until as many gradients have been missed as the stall cost the others.
 
     That costs a stalled attempt, so a stager is *stranded*, and stays out, while it cannot fetch the updates
     that it missed: it is still cut off, or its link is too slow. A few must keep pace to come back. Half or
@@ -671,3 +673,9 @@ class Quarantine:
             self._stagers, self._for_s = self._stagers | culprits, min(2 * self._for_s, LONGEST_QUARANTINE_S)
         self._until, self._missed = now + self._for_s, version + 1
         return culprits
+
+    def lengthen(self, stalled_s: float, stagers: int, now: float) -> None:
+        """For a large grid, after `blame`."""
+        if out := len(self._stagers):
+            worth_s = min(stalled_s * (stagers - out) / out, LONGEST_LARGE_QUARANTINE_S)
+            self._until = max(self._until, now + worth_s)
