@@ -48,8 +48,8 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
-| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, every pace with a cut (8113), the gap at a row's death, the bias at 6 M and a rank's longest step. Calm at 6 M has no run without a cut. Calm at 1 M is at the line, as the older code was on those hosts, which were quieter than [before](where-the-time-goes.md). On 128, the calm ratio to the peer. A lossy node (N84), `stream`, and the cutting of small tiles. | [what stands in the way](shorter-versions-on-machines.md), [deaths and pauses](deaths-and-pauses.md), [stolen time](stolen-time.md#what-stands-in-the-way-of-each-target), [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
-| A stager's processor time | Its tail. Most of what is left is the interpreter's, with no hot spot. | [the cost of a version](cost-of-a-version.md), [slices in parts](slices-in-parts.md), [the gate](gate-stays-on.md) |
+| Scale | At 2,048 stagers the leader's tail and its thread: see [offers](offers.md). The modelled pace at 2,048 was not run. On 448 machines, every pace with a cut (8113), the gap at a row's death, the bias at 6 M and a rank's longest step. Calm at 6 M has no run without a cut. Calm at 1 M is at the line, as the older code was on those hosts, which were quieter than [before](where-the-time-goes.md). On 128, the calm ratio to the peer. A lossy node (N84), `stream`, and the cutting of small tiles. | [what stands in the way](shorter-versions-on-machines.md#what-stands-in-the-way), [deaths and pauses](deaths-and-pauses.md), [stolen time](stolen-time.md#what-stands-in-the-way-of-each-target), [the leader's order](leaders-order.md), [slices](slices-by-the-grid.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| A stager's processor time | Both ratios to 4689f869, and its tail. Gradients are half of it. Most of what is left is the interpreter's, with no hot spot. | [the cost of a version](cost-of-a-version.md), [slices in parts](slices-in-parts.md), [the gate](gate-stays-on.md) |
 | Many tensors | A trainer's time beyond a plain loop's. What is left is mostly cache misses on PyTorch's records, and hooks. A group for each parameter gains little. | [many tensors](many-tensors.md) |
 | Fast links | Half of tuned Gloo's rate, for a target of twice. libfabric was not begun. | [the exchange](exchange-roofline.md) |
 | The trainers' pace | The three mid-size cases gain 1.26 to 1.41 on a shared machine, and 1.10 to 1.24 alone, for a target of 1.5. [What stands in the way](performance-history.md#what-stands-in-the-way-of-each-target) of each. The copies of the model, the stagers' Python and the worst phase's loss. Two of those targets lie beyond the roofline, and a late mean loses. | [a trainer's second](trainer-seconds.md), [a late mean](late-mean.md), [mid-size cases](mid-size-cases.md), [the round's end](round-end.md), [packing](packing.md) |
@@ -65,7 +65,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Not built:** strikes that need no leader, and a level above the relays. [The GPU's faster ways](gpu-pace.md) are built, but off. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** a GPU since 47755d6b, and several GPUs; 512 machines, and 448 whose hosts are busy; slices in parts with real teams or narrow wires; small tensors on ARM, or under a PyTorch before 2.13; the modelled grids of 512 and 2,048; on machines, [the gate that opens for a feeder that is short of room](bugs/bug-2149-shut-gate-drops-a-burst.md); the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+**Not checked on the present code:** a GPU since 47755d6b, and several GPUs; 512 machines, and 448 whose hosts are busy; slices in parts with real teams or narrow wires; small tensors on ARM, or under a PyTorch before 2.13; the modelled grids of 512 and 2,048; on machines, [the gate that opens for a feeder that is short of room](bugs/bug-2149-shut-gate-drops-a-burst.md) and [the longer wait after a cut](bugs/bug-8113-a-cut-stager-is-tried-again-at-once.md); the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator; `python -m benchmarks check` as a whole. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
 Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 150 of 245 promises. Its D13 can miss a brief overload, and accepts `thinned` from a buffer that is full in bytes unless `stock = "memory"`: [why both stay](replays-in-the-check.md#gaps-in-the-judges). The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_stripes.py` runs without detours. [N245](bugs/bug-n245-a-trickle-rests-a-sound-card.md) is mended on made-up readings only, so nothing checks on real sockets that detours leave a trickling link alone.
 The outside check has too few stagers for slices in parts, and I8 does not hold a slice of the mean against its parts. It counts V9 as checked for a model that is too small to step ahead. `test_a_stagers_messages_grow_no_faster_than_its_row` counts parts: at 1 M, the slices more than double from 512 stagers to 2,048.
