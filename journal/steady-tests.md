@@ -238,3 +238,8 @@ Run in that order, the same nine fail each time. `VerboseLog` now restores the v
 
 `test_no_keeper_takes_charge_and_status_names_the_witness[feeder-0]` failed once the changes for speed had moved the simulator's draws. It killed the keepers as soon as the trainer was shown a later commit, 0.15 s into their term.
 The feeder had yet to dial them, so its last assignment was older than the backup, and it knew no better. The test now also waits until the feeder has been told of a later segment. Its assertions are unchanged.
+
+## Four versions with no main trainer
+
+`test_accelerate` failed once at a load of 60, and is unchanged. It kills the main trainer, and allows three versions with none. There were four, 80 ms apart.
+We infer that the killed process took 0.3 s to close its socket, since its stager names it until then. That is not proved. If so, the test should count from the process's end.
